@@ -1,22 +1,31 @@
 /*
- * The lease of a stock key (internal/signer/lease/terms.go, observation.go and resume.go).
+ * The lease of a stock key (internal/signer/lease/election.go, observation.go and resume.go).
  *
  * Copies of the signer start with an empty record, and all run at once. Their nodes may be paused or restored, so
  * each can ask for any height that the chain has reached. What a copy may sign is then a function of the commits, and
  * the model checks all heights after each block. A commit holds any one of the key's possible precommits, or none.
  * Nodes are honest: all non-nil precommits of a round name one block.
+ *
+ * Every copy may cast every election vote here, which includes the code's rule. Two copies' heights differ within any
+ * VOTES votes, which holds in the code but for one case in a million.
  */
 
 #define COPIES 3
 #define LENGTH 3
-#define HEIGHTS 15
+#define HEIGHTS 18
+#define PERIOD (COPIES + 1)
+#define VOTES 2
+#define INCUMBENCY (LENGTH + (VOTES - 1) * PERIOD)
 #define ABSENT 0
+#define ELECTION (COPIES + 1)
 
 byte tip;
-/* The tag in each canonical commit. */
+/* The tag in each canonical commit, or ELECTION. */
 byte commits[HEIGHTS + 1];
 /* Copy 1 was generated at this height, and has a first lease after it. */
 byte generated;
+/* The key is a validator above this height. */
+byte joined;
 
 #ifdef STORED_TAG
 #define get_tag(copy) 1
@@ -25,81 +34,108 @@ byte generated;
 #endif
 
 #ifdef SHORT_ABSENCE
-#define FIRST_ABSENT(height) (height - LENGTH)
+#define FIRST_ABSENT(height) (height - LENGTH + 1)
 #else
 #define FIRST_ABSENT(height) (height - LENGTH - 1)
 #endif
 
-byte earlier, height, copy;
-bool is_leased, is_absent, is_nil_height, may_prevote, may_precommit_nil, may_precommit_block;
+#ifdef LEASE_FROM_NEXT_HEIGHT
+#define LEASE_DELAY 1
+#else
+#define LEASE_DELAY 2
+#endif
+
+byte earlier, height, copy, vote_count, first_lease_end;
+bool is_leased, is_absent, is_incumbent, may_sign_tagged, may_elect_nil, may_elect_block;
 
 inline decide_votes(copy, height) {
-	is_leased = false;
+	first_lease_end = (joined > generated -> joined : generated) + LENGTH;
+	is_leased = copy == 1 && height > generated && height <= first_lease_end;
+	is_incumbent = false;
+	vote_count = 0;
+#ifdef ABSENT_BEFORE_JOIN
 	is_absent = FIRST_ABSENT(height) > 0;
-	for (earlier : 1 .. height - 1) {
-		is_leased = is_leased || earlier >= height - LENGTH && commits[earlier] == get_tag(copy);
+#else
+	is_absent = FIRST_ABSENT(height) > joined;
+#endif
+	for (earlier : 1 .. height - LEASE_DELAY) {
+		is_leased = is_leased || earlier >= height - LENGTH && commits[earlier] == get_tag(copy)
+	}
+	for (earlier : 1 .. height - 2) {
+#ifdef INCUMBENT_FOR_GOOD
+		is_incumbent = is_incumbent || commits[earlier] == get_tag(copy);
+#else
+		is_incumbent = is_incumbent || earlier >= height - INCUMBENCY && commits[earlier] == get_tag(copy);
+#endif
+		vote_count = (commits[earlier] == ABSENT -> vote_count :
+			(commits[earlier] == ELECTION && earlier % PERIOD == copy -> vote_count + 1 : 0));
 #ifndef ANY_COMMIT
-		is_absent = is_absent && (earlier < FIRST_ABSENT(height) || earlier > height - 2 || commits[earlier] == ABSENT);
+		is_absent = is_absent &&
+			(earlier < FIRST_ABSENT(height) || commits[earlier] == ABSENT || commits[earlier] == ELECTION);
 #endif
 	}
 #ifdef UNFENCE_AFTER_ABSENCE
 	is_leased = is_leased || is_absent;
 #endif
-	may_prevote = is_leased || copy == 1 && height > generated && height <= generated + LENGTH;
-	may_precommit_nil = may_prevote;
 #ifndef NO_CLAIM_FLOOR
 	is_absent = is_absent && height >= generated + LENGTH + 2;
 #endif
-#ifndef CLAIM_AT_ANY_HEIGHT
-	is_absent = is_absent && height % 2 == 0;
+#ifdef NO_ELECTION
+	vote_count = VOTES;
 #endif
-	/* A height is for nil claims or for block claims. The first claim of an absence is for a block. */
-	is_nil_height = is_absent && height % 4 == 0 && FIRST_ABSENT(height) > 2 &&
-		commits[FIRST_ABSENT(height) - 1] == ABSENT && commits[FIRST_ABSENT(height) - 2] == ABSENT;
-	may_precommit_block = may_prevote || is_absent && !is_nil_height;
+	may_sign_tagged = is_absent && (is_incumbent || vote_count >= VOTES);
+#ifndef CLAIM_AT_ANY_HEIGHT
+	may_sign_tagged = may_sign_tagged && height % PERIOD == 0;
+#endif
+	may_sign_tagged = height > joined && (may_sign_tagged || is_leased);
+	/* The chain decides whether a height's election vote is nil. Its parity stands for that rule. */
+	is_absent = is_absent && height > joined && height % PERIOD != 0;
+	may_elect_block = is_absent && height % 2 == 1;
 #ifdef CLAIM_NIL
-	is_nil_height = is_absent;
+	may_elect_nil = is_absent;
+#else
+	may_elect_nil = is_absent && !may_elect_block;
 #endif
 #ifdef PROBE_NIL_CLAIM
-	assert(!is_nil_height);
+	assert(!may_elect_nil)
 #endif
-	may_precommit_nil = may_precommit_nil || is_nil_height
 }
 
-byte prevoter_count, precommitter_count;
-bool has_nil, has_block, is_double_vote;
+byte message_count, tagged_copy;
+bool is_double_vote;
 
 inline check_height() {
-	prevoter_count = 0;
-	precommitter_count = 0;
-	has_nil = false;
-	has_block = false;
+	message_count = 0;
+	tagged_copy = 0;
 	for (copy : 1 .. COPIES) {
 		decide_votes(copy, height);
-		prevoter_count = prevoter_count + may_prevote;
-		precommitter_count = precommitter_count + (may_precommit_block || may_precommit_nil);
-		has_block = has_block || may_precommit_block;
-		has_nil = has_nil || may_precommit_nil;
+		message_count = message_count + may_sign_tagged;
+		tagged_copy = (may_sign_tagged -> copy : tagged_copy);
 #ifdef PROBE_THIRD_COPY_SIGNS
-		assert(!(copy == COPIES && may_prevote));
+		assert(!(copy == COPIES && is_leased));
 #endif
 	}
-	is_double_vote = prevoter_count > 1 || precommitter_count > 1 && has_nil && has_block;
+	/* The election votes of all copies are one message. */
+	is_double_vote = message_count + may_elect_block + may_elect_nil > 1;
 	assert(!is_double_vote)
 }
 
 #ifndef HALT
 active proctype run_chain() {
 	select (generated : 0 .. 3);
+	select (joined : 0 .. 1);
+	joined = 6 * joined;
 	tip = generated;
 	do
 	:: tip < HEIGHTS ->
 		atomic {
 			height = tip + 1;
 			check_height();
-			select (copy : ABSENT .. COPIES);
-			decide_votes(copy, height);
-			commits[height] = (copy != ABSENT && (may_precommit_block || may_precommit_nil) -> get_tag(copy) : ABSENT);
+			if
+			:: tagged_copy > 0 -> commits[height] = get_tag(tagged_copy)
+			:: may_elect_block || may_elect_nil -> commits[height] = ELECTION
+			:: skip
+			fi;
 			tip++
 		}
 	:: else -> break

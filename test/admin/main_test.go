@@ -119,7 +119,7 @@ func (d *deployment) requireNoDoubleSignature() {
 	for _, signature := range d.readSignatures("*") {
 		slot, vote := fmt.Sprint(signature.PublicKey, signature.Message.Position), signature.Message
 		for _, earlier := range signed[slot] {
-			if earlier.Signature != vote.Signature && !d.areConcurrentClaims(earlier, vote) {
+			if earlier.Signature != vote.Signature {
 				require.True(d.t, d.lostVotes[earlier.Signature] || d.lostVotes[vote.Signature],
 					"double signature: %v and %v", earlier, vote)
 				d.logf("slot %v was signed again after the logs and every node had lost its vote", vote.Position)
@@ -129,29 +129,4 @@ func (d *deployment) requireNoDoubleSignature() {
 	}
 	require.NotEmpty(d.t, signed)
 	require.Empty(d.t, d.Run("grep -ihE 'conflicting vote|non-deterministic signature' logs/*-outsider || true"))
-}
-
-// areConcurrentClaims reports whether two clusters without a lease have signed one stock precommit with their own tags.
-// That is no double vote, and only the next commit can tell either copy of the other.
-func (d *deployment) areConcurrentClaims(first, second chain.SignedMessage) bool {
-	second.Block.Time = first.Block.Time
-	if !d.isStock || first.Message != second.Message || first.Height%2 != 0 {
-		return false
-	}
-	for name := range d.processes {
-		var hasFirst, hasSecond bool
-		for _, signature := range d.readSignatures(filepath.Dir(name)) {
-			vote := signature.Message
-			if vote.Height == first.Height && vote.Step != chain.StepPrecommit {
-				return false
-			}
-			hasFirst = hasFirst || vote.Signature == first.Signature
-			hasSecond = hasSecond || vote.Signature == second.Signature
-		}
-		if hasFirst && hasSecond {
-			return false
-		}
-	}
-	d.logf("two clusters claimed %v at once", first.Position)
-	return true
 }

@@ -25,6 +25,9 @@ const (
 	// recoveryDelay is how long no replica must answer before the operator gives the cluster up.
 	recoveryDelay = 30 * time.Second
 	repairTimeout = 3 * time.Minute
+	moveTimeout   = 2 * time.Minute
+	// electionTimeout covers an election in which the nodes get most blocks too late to precommit them.
+	electionTimeout = 3 * time.Minute
 )
 
 var (
@@ -40,8 +43,8 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 		reviveReplica = func(name string) { d.start(name) }
 	}
 	hasPrecommit, getHaltedHeight := d.watchPrecommits(), d.watchHalt()
-	problemTimes := map[admin.Problem]time.Time{}
-	for started := time.Now(); time.Since(started) < repairTimeout; time.Sleep(250 * time.Millisecond) {
+	problemTimes, timeout := map[admin.Problem]time.Time{}, repairTimeout+d.getElectionTimeout()
+	for started := time.Now(); time.Since(started) < timeout; time.Sleep(250 * time.Millisecond) {
 		cluster = cmp.Or(d.recoveryTargets[cluster], cluster)
 		status := d.getStatus(cluster)
 		if hasPrecommit() && status.Ready && status.Keys[0].Signing {
@@ -61,6 +64,13 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 	}
 	screen, _ := d.Try("haltsafe signer status --home " + cluster + "/admin")
 	require.FailNow(d.t, "following the status did not end with the key signing", screen)
+}
+
+func (d *deployment) getElectionTimeout() time.Duration {
+	if d.isStock {
+		return electionTimeout
+	}
+	return 0
 }
 
 func (d *deployment) getStatus(cluster string) (status admin.Status) {

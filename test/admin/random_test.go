@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
@@ -42,6 +43,10 @@ func TestRandomAdministration(t *testing.T) {
 			run.saveReplicas()
 			for range *episodeCount {
 				run.runEpisode()
+			}
+			if run.isStock {
+				run.exportAndImportKey()
+				run.exportKey()
 			}
 		})
 	}
@@ -164,7 +169,7 @@ func (r *randomRun) restoreReplicas(names []string) {
 		"rm -rf %s/data; cp -a %s.data %[1]s/data",
 		"mkdir -p %s/data; cp -a %s.data/. %[1]s/data",
 		// This leaves no evidence, like the rollback of a block device.
-		"mkdir -p %s/data; rm -f %[1]s/data/POSITION-*; cp %s.data/log.? %[1]s/data",
+		"mkdir -p %s/data; rm -f %[1]s/data{.position,/POSITION-*}; cp %s.data/log.? %[1]s/data",
 	)
 	r.stop(names...)
 	for _, name := range names {
@@ -242,6 +247,38 @@ func (r *randomRun) recoverKey() {
 	r.completeMove(target, script)
 }
 
+// exportKey interrupts an export, and repeats it. No cluster may then have signed above the exported mark, even after
+// the loss of some logs.
+func (r *randomRun) exportKey() {
+	script := "haltsafe key export validator --format cometbft --key-file key.json --state-file state.json --home " +
+		r.cluster + "/admin"
+	r.runInterrupted(script)
+	shell.WaitUntil(r.t, "the key is exported", func() bool { return r.tryLogged(script) })
+	victims := r.listReplicas(r.cluster)[r.random.IntN(3):]
+	r.stop(victims...)
+	for _, name := range victims {
+		r.runf("rm -r %s/data", r.processes[name].home)
+		r.lostLogs[name] = true
+	}
+	r.start(victims...)
+	shell.WaitUntil(r.t, "the export is repeated", func() bool { return r.tryLogged(script) })
+	var mark chain.Position
+	_, err := fmt.Sscan(r.Run("jq -r '.height, .round, .step' state.json"), &mark.Height, &mark.Round, &mark.Step)
+	require.NoError(r.t, err)
+	for _, signature := range r.readSignatures("*") {
+		require.LessOrEqual(r.t, signature.Message.Compare(mark), 0, "%v is above the export at %v", signature.Message, mark)
+	}
+}
+
+func (r *randomRun) exportAndImportKey() {
+	r.exportKey()
+	script := fmt.Sprintf("haltsafe key import validator --stock --chain-id %s --format cometbft --key-file key.json %s "+
+		"--home %s/admin", chainID, r.choose("--no-history", "--state-file state.json"), r.cluster)
+	r.runInterrupted(script)
+	r.Run(script)
+	r.followStatus(r.cluster, nil)
+}
+
 func (r *randomRun) prepareMove(command string) (target, script string) {
 	target = fmt.Sprint("cluster-", r.hostCount)
 	r.startCluster(target, replicaNames...)
@@ -252,7 +289,7 @@ func (r *randomRun) prepareMove(command string) (target, script string) {
 // and starts the stock nodes that it names.
 func (r *randomRun) completeMove(target, script string) {
 	getHaltedHeight := r.watchHalt()
-	shell.WaitUntil(r.t, "the key has moved", func() bool {
+	shell.WaitWithTimeout(r.t, "the key has moved", moveTimeout+r.getElectionTimeout(), func() bool {
 		haltedHeight := getHaltedHeight()
 		for _, cluster := range []string{r.cluster, target} {
 			for _, problem := range r.getStatus(cluster).Problems {

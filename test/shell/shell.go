@@ -140,9 +140,15 @@ func ReadCodeBlocks(t *testing.T, page, heading string) (blocks []string) {
 // WaitUntil polls condition, and fails the test after a generous timeout.
 func WaitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
+	WaitWithTimeout(t, description, waitTimeout, condition)
+}
+
+// WaitWithTimeout is WaitUntil for a condition that needs many blocks.
+func WaitWithTimeout(t *testing.T, description string, timeout time.Duration, condition func() bool) {
+	t.Helper()
 	start := time.Now()
 	for !condition() {
-		require.Less(t, time.Since(start), waitTimeout, "timeout waiting until %s", description)
+		require.Less(t, time.Since(start), timeout, "timeout waiting until %s", description)
 		time.Sleep(pollInterval)
 	}
 	t.Logf("%s after %v", description, time.Since(start).Round(pollInterval))

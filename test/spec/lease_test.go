@@ -7,14 +7,18 @@ import "testing"
 func TestLease(t *testing.T) {
 	const doubleVote = "!(is_double_vote)"
 	runChecks(t, "lease", []modelCheck{
-		{"no double vote", "", holds},
+		{"no two messages in one slot", "", holds},
 		{"a copy can claim the lease", "PROBE_THIRD_COPY_SIGNS", "copy==3"},
 		{"unfence after commits that lack the key", "UNFENCE_AFTER_ABSENCE", doubleVote},
 		{"the tag is stored", "STORED_TAG", doubleVote},
-		{"one absent commit fewer", "SHORT_ABSENCE", doubleVote},
+		{"an absence shorter than a lease", "SHORT_ABSENCE", doubleVote},
 		{"a commit that no header holds", "ANY_COMMIT", doubleVote},
-		{"claims at odd heights", "CLAIM_AT_ANY_HEIGHT", doubleVote},
-		{"a late node can claim with nil", "PROBE_NIL_CLAIM", "!(is_nil_height)"},
+		{"claims at the heights of an election", "CLAIM_AT_ANY_HEIGHT", doubleVote},
+		{"claims without an election", "NO_ELECTION", doubleVote},
+		{"a lease from the height after the claim", "LEASE_FROM_NEXT_HEIGHT", doubleVote},
+		{"the last holder never needs an election", "INCUMBENT_FOR_GOOD", doubleVote},
+		{"commits from before the key is a validator count", "ABSENT_BEFORE_JOIN", doubleVote},
+		{"a late node can claim with nil", "PROBE_NIL_CLAIM", "!(may_elect_nil)"},
 		{"any claim may be nil", "CLAIM_NIL", doubleVote},
 		{"claims within a first lease", "NO_CLAIM_FLOOR", doubleVote},
 		{"resume above the votes that an RPC shows", "HALT", holds},

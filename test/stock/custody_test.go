@@ -240,7 +240,7 @@ func claimBesideOtherKeyType(n *network) {
 	})
 	n.startAttachedNode(n.nodes[0])
 	n.startNode(n.nodes[1])
-	shell.WaitUntil(n.t, "the key has claimed a lease", func() bool {
+	shell.WaitWithTimeout(n.t, "the key has claimed a lease", claimTimeout, func() bool {
 		_, status := n.getStatus()
 		return status.Ready && status.Keys[0].HighWaterMark.Height > 0
 	})

@@ -34,6 +34,7 @@ var exportTests = map[string]func(*mockNetwork){
 	"FailedMigrationLeavesTargetSigning":   migrateToSigningTarget,
 	"MigrationAndExportCarryVotesOfHeight": moveKeyWithinHeight,
 	"MigrationCompletesAttachment":         migrateToAttachedTarget,
+	"ResumeEndsMigrationToLostTarget":      resumeAfterLossOfTarget,
 	"MigrationCarriesTrustedValidators":    migrateBesideOtherNetwork,
 }
 
@@ -136,13 +137,27 @@ func replaceReplicasAfterExport(n *mockNetwork) {
 	require.Equal(n.t, output, n.Run(exportScript+"cluster/admin"))
 }
 
-func repeatMigrationAfterExport(n *mockNetwork) {
+// interruptMigration leaves the source as a command does that is killed before its last step.
+func (n *mockNetwork) interruptMigration() {
 	n.startSigning()
 	n.startCluster("next")
 	n.migrateKey()
-	// This is the source's state if the command is killed before its last step.
 	n.restartReplicas("cluster", `sed -i '/"delivered": true/d' cluster/{$r,admin}/config/registry.json; `+
 		`find cluster/$r -name '*signed*' -delete`)
+}
+
+func resumeAfterLossOfTarget(n *mockNetwork) {
+	n.interruptMigration()
+	for _, name := range replicaNames {
+		n.killReplica["next/"+name]()
+	}
+	require.NoError(n.t, n.resumeKeys("cluster", "--key validator"))
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+}
+
+func repeatMigrationAfterExport(n *mockNetwork) {
+	n.interruptMigration()
 	n.Run(exportScript + "next/admin")
 	n.requireFailure(migrateScript, `has left cluster "next" again`)
 	n.requireRetired("next")

@@ -20,7 +20,7 @@ import (
 )
 
 // maxClaimBlockCount is well above the blocks that a key needs to claim a lease.
-const maxClaimBlockCount = 100
+const maxClaimBlockCount = 250
 
 // TestMockChain runs the signer's own processes beside a chain whose blocks, RPCs and requests the test controls.
 func TestMockChain(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/abci/example/kvstore"
 	abciserver "github.com/cometbft/cometbft/abci/server"
@@ -31,6 +32,8 @@ const (
 	chainID = "stock-1"
 	// extensionSize is above the 10 KiB that a v0.38 node reads of a response.
 	extensionSize = 20 << 10
+	// claimTimeout covers an election in which the node gets most blocks too late to precommit them.
+	claimTimeout = 5 * time.Minute
 )
 
 var replicaNames = []string{"a", "b", "w"}

@@ -23,6 +23,7 @@ var resumeTests = map[string]func(*mockNetwork){
 	"ResumeNeedsVotesOfReference":          resumeBesideFailingReference,
 	"ResumeWaitsForReplay":                 resumeDuringReplay,
 	"ResumeWaitsForNodeThatIsBehind":       resumeBesideRolledBackNode,
+	"TwoCopiesSignOneMessagePerSlot":       claimWithTwoCopies,
 	"ResumeKeepsImportedBurn":              resumeWithinBurn,
 }
 
@@ -56,6 +57,7 @@ func lowerFloorOfResetChain(n *mockNetwork) {
 	n.createChain(n.key, 20)
 	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.rpcURL)
 	n.node.waitForSigner()
+	require.ErrorContains(n.t, n.resumeKeys("cluster", "--trust-rpc --height 21"), "the trusted validators stay")
 	require.NoError(n.t, n.resumeKeys("cluster", "--trust-rpc"))
 	n.restartReplicas("cluster", "true")
 	n.node.waitForSigner()
@@ -126,4 +128,24 @@ func resumeWithinBurn(n *mockNetwork) {
 	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 3, chain.BlockID{}), "the round is burned")
 	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 4, chaintest.NewBlockID("X")), "the lock is unknown")
 	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 4, chain.BlockID{}))
+}
+
+func claimWithTwoCopies(n *mockNetwork) {
+	n.Run("$COMETBFT init --home node0")
+	n.startCluster("next")
+	n.createChain(n.importFileKey("cluster"), 20)
+	n.importFileKey("next")
+	nodes := []*probe{n.attachProbe("cluster", "a", "--rpc "+n.rpcURL), n.attachProbe("next", "a", "--rpc "+n.rpcURL)}
+	for hasLease := false; !hasLease; n.height++ {
+		require.Less(n.t, n.height, int64(3*maxClaimBlockCount), "no copy has claimed a lease")
+		var timestamp time.Time
+		for _, n.node = range nodes {
+			hasLease = n.requestPrevote() != nil || hasLease
+			if vote := n.node.requestVote(cmtproto.PrecommitType, n.height+1, 0, chain.BlockID{}); vote != nil {
+				require.True(n.t, timestamp.IsZero() || timestamp.Equal(vote.Timestamp), "two precommits at %d", vote.Height)
+				timestamp = vote.Timestamp
+			}
+		}
+		n.chain.AddBlock(timestamp)
+	}
 }

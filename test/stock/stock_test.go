@@ -115,7 +115,7 @@ func moveValidatorByTheManual(n *network) {
 	n.Run("for replica in a b w; do rm -r cluster/$replica/data && cp -a backup/$replica/data cluster/$replica/; done")
 	n.startReplicas("a", "b", "w")
 	n.waitForSignatures("the restored cluster signs on the live chain", keys...)
-	n.Run("haltsafe signer status --home cluster/admin --wait 60s")
+	n.Run("haltsafe signer status --home cluster/admin --wait " + claimTimeout.String())
 
 	moved.kill()
 	n.Run(shell.ReadCodeBlocks(t, "stock-cometbft.md", "Moving back to a key file")[0])
@@ -129,7 +129,7 @@ func moveValidatorByTheManual(n *network) {
 func recoverLostCluster(n *network) {
 	keys := n.startTwoValidators(1, 3)
 	n.startCluster("next")
-	const recoverCommand = "haltsafe signer recover --home cluster/admin --to next/admin --timeout 90s"
+	recoverCommand := "haltsafe signer recover --home cluster/admin --to next/admin --timeout " + claimTimeout.String()
 	_, err := n.Try(recoverCommand)
 	require.ErrorContains(n.t, err, "is running")
 

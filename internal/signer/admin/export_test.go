@@ -28,3 +28,17 @@ func TestExportCarriesVoteThatRetirementInterrupted(t *testing.T) {
 	require.NotNil(t, record.LastIssued)
 	require.Equal(t, request.Position, record.LastIssued.Position)
 }
+
+func TestMigrationKeepsNodesOnSeparateReplicas(t *testing.T) {
+	newCluster := func(names ...string) (cluster registry.Cluster) {
+		cluster.Members = make([]registry.Member, len(names))
+		for index, name := range names {
+			cluster.Members[index].Name, cluster.Members[index].Witness = name, index == 2
+		}
+		return cluster
+	}
+	source := newCluster("a", "b", "w")
+	require.Equal(t, map[string]string{"a": "c", "b": "d"}, mapKeyHolders(source, newCluster("c", "d", "a")))
+	require.Equal(t, map[string]string{"a": "c", "b": "b"}, mapKeyHolders(source, newCluster("b", "c", "w")))
+	require.Equal(t, map[string]string{"a": "c", "b": "c"}, mapKeyHolders(source, newCluster("c")))
+}

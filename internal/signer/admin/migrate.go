@@ -140,7 +140,7 @@ func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOpti
 			nativeKeys = append(nativeKeys, key)
 		}
 	}
-	if err := migrateStockKeys(ctx, source, target, stockKeys); err != nil {
+	if err := migrateStockKeys(ctx, source, target, stockKeys, options); err != nil {
 		return err
 	}
 	driver := &migrationDriver{

@@ -13,11 +13,11 @@ import (
 )
 
 // migrateStockKeys carries the record, because a stock chain has no claims.
-func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {
+func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key, options MigrateOptions) error {
 	if err := deliverStockKeys(ctx, source, target, keys); err != nil {
 		return err
 	}
-	return target.waitForStockKeys(ctx, keys, MigrateOptions{})
+	return target.waitForStockKeys(ctx, keys, options)
 }
 
 func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {

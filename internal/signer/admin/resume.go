@@ -55,7 +55,7 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 		return result, err
 	}
 	if spec.TrustRPC {
-		if err := a.trustRPC(ctx, spec.ChainID, keys); err != nil || spec.Height == nil {
+		if err := a.trustRPC(ctx, spec, keys); err != nil || spec.Height == nil {
 			return result, err
 		}
 	}
@@ -77,9 +77,18 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 
 // trustRPC discards the chain's trust root, and lowers the claim floors that a reset chain has left above the RPCs'
 // height. A lower or pending floor stays: its lease may be on this chain, whose validators have only changed.
-func (a *Admin) trustRPC(ctx context.Context, chainID string, keys []registry.Key) error {
-	var limit lease.ClaimFloor
+func (a *Admin) trustRPC(ctx context.Context, spec ResumeSpec, keys []registry.Key) error {
+	chainID := spec.ChainID
 	reports, _ := a.inspectChain(ctx, chainID)
+	if spec.Height != nil {
+		if _, err := chainwatch.CheckHalt(reports, *spec.Height); err != nil {
+			return err
+		}
+		if !showsHeight(reports, *spec.Height) {
+			return fmt.Errorf("no RPC shows block %d, so the trusted validators stay", *spec.Height)
+		}
+	}
+	var limit lease.ClaimFloor
 	for _, report := range reports {
 		if report.Error == "" && !report.IsCatchingUp {
 			limit.Height = max(limit.Height, lease.NewClaimFloor(report.Height+lease.Length).Height)
@@ -116,7 +125,7 @@ func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []r
 			len(affectedNames), strings.Join(affectedNames, " --key "))
 	}
 	if len(spec.Keys) > 0 {
-		if err := a.endRetirements(ctx, statuses); err != nil {
+		if err := a.endRetirements(ctx, keys); err != nil {
 			return ResumeResult{}, err
 		}
 	}
@@ -126,17 +135,41 @@ func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []r
 	return a.sendResume(ctx, spec, keys, nil)
 }
 
-// endRetirements serves keys that the registry has no export of: one was interrupted, or a log is from before the key's
-// return. Those logs then count as restored.
-func (a *Admin) endRetirements(ctx context.Context, statusesByKey map[protocol.KeyID][]*protocol.KeyStatus) error {
+// endRetirements serves keys whose export or migration was interrupted, and logs from before a key's return. Those logs
+// then count as restored.
+func (a *Admin) endRetirements(ctx context.Context, keys []registry.Key) error {
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := a.editKeys(ctx, keys, func(key *registry.Key) {
+		if mayEndRetirement(*key) {
+			key.Export = nil
+		}
+	}); err != nil {
+		return err
+	}
 	var commands []protocol.Command
-	for id, statuses := range statusesByKey {
+	for id, statuses := range a.readStatuses(ctx, keys...) {
 		if slices.ContainsFunc(statuses, isRetired) {
 			initialize := &protocol.Initialize{Members: listRetiredMembers(statuses)}
 			commands = append(commands, protocol.Command{Key: id, Initialize: initialize})
 		}
 	}
 	return a.sendCommands(ctx, commands, noKeys).checkMajority()
+}
+
+func showsHeight(reports []chainwatch.Report, height int64) bool {
+	return slices.ContainsFunc(reports, func(report chainwatch.Report) bool {
+		return report.Error == "" && report.Height == height
+	})
+}
+
+// mayEndRetirement reports whether no other signer is known to have key. If the target of an unfinished migration does,
+// the lease keeps the two clusters apart.
+func mayEndRetirement(key registry.Key) bool {
+	return key.Export == nil || !key.Export.Destination.IsZero() && !key.Export.Delivered
 }
 
 func holdsLease(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent }
@@ -169,9 +202,8 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 			halts[key.PublicKey] = &halt
 			nodeErr = cmp.Or(nodeErr, err)
 		}
-		isAtHeight := func(report chainwatch.Report) bool { return report.Error == "" && report.Height == *spec.Height }
 		// The floor precedes the lease, so that no interruption omits it. A mistyped height must not raise it.
-		if !slices.ContainsFunc(reports, isAtHeight) {
+		if !showsHeight(reports, *spec.Height) {
 			awaitsNodes = true
 		} else if err := a.raiseClaimFloors(ctx, watchedKeys, lease.NewClaimFloor(*spec.Height+lease.Length)); err != nil {
 			return ResumeResult{}, err
@@ -272,8 +304,8 @@ func (a *Admin) findResumableKeys(ctx context.Context, spec ResumeSpec) ([]regis
 	statuses := all.groupByKey()
 	keys = slices.DeleteFunc(keys, func(key registry.Key) bool {
 		isHeld := slices.ContainsFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool { return !status.Retired })
-		mayEndRetirement := len(spec.Keys) > 0 && spec.Height == nil && key.Export == nil
-		return !key.Stock || key.ChainID != spec.ChainID || !isHeld && !mayEndRetirement
+		mayReturn := len(spec.Keys) > 0 && spec.Height == nil && mayEndRetirement(key)
+		return !key.Stock || key.ChainID != spec.ChainID || !isHeld && !mayReturn
 	})
 	if len(keys) < max(1, len(spec.Keys)) {
 		return nil, fmt.Errorf("cluster %q holds no such stock key of chain %q: see `haltsafe key list`",

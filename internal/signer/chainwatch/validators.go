@@ -163,11 +163,15 @@ func (s validatorSet) readCommit(commit *cmttypes.Commit, next *cmttypes.Header)
 	if isMalformed || len(commit.Signatures) != len(s) || !bytes.Equal(commit.Hash(), next.LastCommitHash) {
 		return lease.Commit{}, fmt.Errorf("commit %d is not the one that block %d holds", commit.Height, next.Height)
 	}
-	result := lease.Commit{Height: commit.Height, Precommits: make(map[chain.PublicKey]lease.Precommit, len(s))}
+	result := lease.Commit{
+		Height: commit.Height, NextBlockTime: next.Time.UnixNano(),
+		Precommits: make(map[chain.PublicKey]lease.Precommit, len(s)),
+	}
 	for index, entry := range commit.Signatures {
 		if key, isEd25519 := s[index].getPublicKey(); isEd25519 {
 			result.Precommits[key] = lease.Precommit{
 				IsPresent: entry.BlockIDFlag != cmttypes.BlockIDFlagAbsent, Timestamp: entry.Timestamp.UnixNano(),
+				IsNil: entry.BlockIDFlag == cmttypes.BlockIDFlagNil,
 			}
 		}
 	}

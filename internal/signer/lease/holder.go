@@ -78,6 +78,8 @@ type Holder struct {
 	terms    Terms
 	view     View
 	baseline baseline
+	// advanceTime is the Observation.Time at which the view has reached its height.
+	advanceTime int64
 	// heldHeight is that of the last request, if it was held.
 	heldHeight int64
 	// statedHeight is that of the last resume, even a refused one. A node that is held below it could not catch up.
@@ -232,8 +234,12 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 		reason := fmt.Sprintf("height %d is too far above the mark %v for a key without an RPC", message.Height, mark)
 		return Decision{Verdict: VerdictRefuse, Reason: reason}
 	}
-	if h.IsLeased(message.Height) || h.terms.isClaim(message) && h.replica.ClaimFloor.allows(message.Height) {
+	if h.IsLeased(message.Height) {
 		return Decision{Verdict: VerdictSign, Message: h.getTagEpoch().stampMessage(message)}
+	}
+	claim, isAllowed := h.terms.decideClaim(h.getTagEpoch(), message)
+	if isAllowed && h.replica.ClaimFloor.allows(message.Height) {
+		return Decision{Verdict: VerdictSign, Message: claim}
 	}
 	verdict := VerdictHold
 	var cause string

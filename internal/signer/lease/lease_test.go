@@ -14,14 +14,17 @@ import (
 
 var nilBlock chain.BlockID
 
-func TestColdStartClaimsWithinFourteenBlocks(t *testing.T) {
-	for blockCount, missedCount := range map[int]int{4: 13, 5: 14} {
+// maxClaimLength adds two periods to the usual length, for claim heights that are reserved for nil.
+const maxClaimLength = lease.ClaimLength + 10
+
+func TestColdStartClaimsAfterAnElection(t *testing.T) {
+	for blockCount := 3; blockCount < 13; blockCount++ {
 		n := newNetwork(t, smallPower)
 		cluster := n.startGenerated(blockCount)
 		cluster = n.restartCluster(cluster, copyDisks(cluster), "")
 		n.followChain(1, cluster)
 		require.Contains(t, n.getStatus(cluster).Fence.Missing, "claims after 10 commits")
-		require.Equal(t, missedCount, 1+n.followChain(30, cluster))
+		require.InDelta(t, lease.ClaimLength, 1+n.followChain(100, cluster), 10)
 		require.Nil(t, n.getStatus(cluster).Fence)
 		require.Equal(t, "the key had no lease", n.getStatus(cluster).Missed[0].Reason)
 	}
@@ -69,7 +72,7 @@ func TestAnotherSignerStopsTheKeyUntilResume(t *testing.T) {
 	require.ErrorContains(t, n.resumeKey(cluster, &lease.Halt{Height: n.height}), "stop that signer")
 
 	require.NoError(t, n.resumeKey(cluster, nil))
-	require.InDelta(t, 3, n.followChain(10, cluster), 1)
+	require.Less(t, n.followChain(maxClaimLength, cluster), maxClaimLength-lease.Length)
 }
 
 func TestRolledBackSignerAndNodeSignNothingAgain(t *testing.T) {
@@ -103,7 +106,10 @@ func TestRolledBackSignerAndNodeSignNothingAgain(t *testing.T) {
 func TestCounterexample26TwoCopiesWaitTogether(t *testing.T) {
 	n := newNetwork(t, smallPower)
 	loser, winner := n.startImported("first"), n.startImported("second")
-	require.Equal(t, 30, n.followChain(30, loser, winner))
+	n.followChain(2*maxClaimLength, loser, winner)
+	if n.getStatus(loser).Lease.IsCurrent {
+		loser, winner = winner, loser
+	}
 	require.Equal(t, bothSigned, n.voteAt(winner.Replicas[0], n.height+1, polkaBlock))
 	require.Equal(t, bothRefused, n.voteAt(loser.Replicas[0], n.height+1, nilBlock))
 }
@@ -111,7 +117,7 @@ func TestCounterexample26TwoCopiesWaitTogether(t *testing.T) {
 func TestCounterexample26OldNodeVotesAsItCatchesUp(t *testing.T) {
 	n := newNetwork(t, smallPower)
 	paused := n.startGenerated(3)
-	require.Less(t, n.followChain(20, n.startImported("new")), 15)
+	require.Less(t, n.followChain(maxClaimLength+5, n.startImported("new")), maxClaimLength)
 	for height := int64(4); height <= n.height; height++ {
 		outcomes := n.voteAt(paused.Replicas[0], height, nilBlock)
 		require.Equal(t, height <= 3+lease.Length, outcomes == bothSigned, "height %d", height)
@@ -243,7 +249,7 @@ func TestReferenceGrantsNothingBesideAnotherCopy(t *testing.T) {
 		first := n.startGenerated(3)
 		disks := copyDisks(first)
 		n.stopCluster(first)
-		n.followChain(20, n.startImported("second"))
+		n.followChain(maxClaimLength+5, n.startImported("second"))
 		n.followChain(absentCount)
 		replica := n.startCopy(first, disks, "").Replicas[0]
 		n.showChain(replica, n.height)
@@ -294,7 +300,7 @@ func TestNodeThatPrecommitsOnlyNilClaims(t *testing.T) {
 		n := newNetwork(t, smallPower)
 		cluster := n.startGenerated(blockCount)
 		replica := n.restartCluster(cluster, copyDisks(cluster), "").Replicas[0]
-		for range lease.Length + 16 {
+		for range maxClaimLength + 35 {
 			n.voteAt(replica, n.height+1, nilBlock)
 			n.commitSigned()
 		}

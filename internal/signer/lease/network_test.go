@@ -29,7 +29,7 @@ var (
 )
 
 // network is a stock chain with any number of copies of one key's signer, which run the production replica. It fails
-// the test on two signatures that are evidence of a double vote.
+// the test on two messages for one slot.
 type network struct {
 	*signertest.World
 	t     *testing.T
@@ -52,7 +52,7 @@ func newNetwork(t *testing.T, power int64) *network {
 	n.connections = map[*signertest.Process][]replication.ConnectionID{}
 	n.CheckSignature = func(message chain.Message) {
 		for _, earlier := range n.signed[message.Position] {
-			require.Equal(t, earlier.Block.Hash, message.Block.Hash, "double vote at %v", message.Position)
+			require.Equal(t, earlier, message, "double signature at %v", message.Position)
 		}
 		if !slices.Contains(n.signed[message.Position], message) {
 			n.signed[message.Position] = append(n.signed[message.Position], message)
@@ -113,11 +113,13 @@ func (n *network) restartCluster(cluster *signertest.Cluster, disks []disk, rest
 func (n *network) commitBlock(timestamp int64) {
 	if n.height > 0 {
 		precommit := lease.Precommit{IsPresent: timestamp != 0, Timestamp: timestamp}
+		precommit.IsNil = precommit.IsPresent &&
+			slices.ContainsFunc(n.listPrecommits(n.height), func(vote chain.Message) bool { return vote.Block.IsNil() })
 		precommits := map[chain.PublicKey]lease.Precommit{testKey.PublicKey: precommit}
 		if n.power == 0 {
 			precommits = nil
 		}
-		n.commits = append(n.commits, lease.Commit{Height: n.height, Precommits: precommits})
+		n.commits = append(n.commits, lease.Commit{Height: n.height, NextBlockTime: int64(n.Now), Precommits: precommits})
 	}
 	n.height++
 }

@@ -1,6 +1,10 @@
 package lease
 
-import "github.com/haltsafe/haltsafe/internal/chain"
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
 
 // Observation is what a replica's RPCs show of one chain.
 type Observation struct {
@@ -23,6 +27,8 @@ type Observation struct {
 // Commit is a canonical commit.
 type Commit struct {
 	Height int64
+	// NextBlockTime is that of the block which holds the commit, in Unix nanoseconds.
+	NextBlockTime int64
 	// Precommits has an entry for each ed25519 validator of Height.
 	Precommits map[chain.PublicKey]Precommit
 }
@@ -30,7 +36,7 @@ type Commit struct {
 // Precommit is one validator's entry in a commit.
 type Precommit struct {
 	// IsPresent is also set for a nil precommit.
-	IsPresent bool
+	IsPresent, IsNil bool
 	// Timestamp is in Unix nanoseconds.
 	Timestamp int64
 }
@@ -43,6 +49,8 @@ type View struct {
 	IsValidator bool  `json:"validator,omitempty"`
 	// PresentHeight is that of the last observed commit with the key's precommit, by any copy, or zero.
 	PresentHeight int64 `json:"present_height,omitempty"`
+	// LeaseHeight is the same without election votes.
+	LeaseHeight int64 `json:"lease_height,omitempty"`
 	// IsBlocked means that the chain cannot commit without keys of this cluster that have no lease.
 	IsBlocked bool `json:"blocked,omitempty"`
 	// These two are those of the Observation.
@@ -70,14 +78,20 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 		h.view = View{}
 		return
 	}
+	if !h.view.IsKnown || observation.Height != h.view.Height {
+		h.advanceTime = observation.Time
+	}
 	h.view = View{
 		IsKnown: true, Height: observation.Height, HasBlocks: observation.HasBlocks,
 		IsValidator: observation.Powers[key] > 0 || observation.TotalPower == 0,
 		IsHalted:    observation.IsHalted, AreNodesBehind: observation.AreNodesBehind,
 	}
 	for _, commit := range observation.Commits {
-		if commit.Precommits[key].IsPresent {
+		if precommit := commit.Precommits[key]; precommit.IsPresent {
 			h.view.PresentHeight = commit.Height
+			if !isElectionVote(precommit) {
+				h.view.LeaseHeight = commit.Height
+			}
 		}
 	}
 	if h.charter.Epoch == 0 {
@@ -96,6 +110,9 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	for _, commit := range observation.Commits {
 		h.terms = h.terms.Merge(h.readCommit(key, commit))
 	}
+	if h.terms.Election != (Election{}) && isStall(time.Duration(observation.Time-h.advanceTime), observation.Commits) {
+		h.terms.Election = h.terms.Election.merge(Election{StalledHeight: observation.Height})
+	}
 }
 
 // SetBlocked completes ObserveChain, once every key of the chain has seen the observation.
@@ -112,16 +129,20 @@ func (h *Holder) readCommit(key chain.PublicKey, commit Commit) Terms {
 		}
 		return terms
 	}
-	if !precommit.IsPresent {
+	if !precommit.IsPresent || isElectionVote(precommit) {
 		terms.Absent = Range{height, height}
+		terms.Election.Commits[0] = ElectionCommit{height, commit.NextBlockTime, precommit.IsNil}
+		if precommit.IsPresent {
+			terms.Election.Votes[0] = terms.Election.Commits[0]
+		}
 		return terms
 	}
-	terms.PresentHeight = height
 	switch {
 	case h.getTagEpoch().getTagDistance(precommit.Timestamp) == 0:
 		terms.TaggedHeight = height
 		if height > terms.Stop.Height {
-			terms.Held = newLeaseAfter(height)
+			// The block that holds the commit is decided, and another copy may have cast an election vote for it.
+			terms.Held = Range{height + 2, height + Length}
 		}
 	case height > terms.Stop.ClearedHeight && h.isNewerThanEpoch(height, precommit.Timestamp):
 		terms.Stop.Height = height

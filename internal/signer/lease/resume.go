@@ -60,7 +60,7 @@ func (h *Holder) ObserveHalt(halt Halt) {
 	halt.CoversEveryNode = isUnread == [maxReplicas]bool{}
 	if h.MayObserveHalt() && halt.Shown.Compare(h.findHighestMark()) <= 0 {
 		// If the grant is refused, the status still names the command that resumes the key.
-		_ = h.grantAfterHalt(halt, h.getView().PresentHeight+Length)
+		_ = h.grantAfterHalt(halt, h.getView().LeaseHeight+Length)
 	}
 }
 
@@ -72,8 +72,8 @@ func (h *Holder) MayObserveHalt() bool {
 	// Nobody states that no other copy runs. So the grant is only the rest of the lease from the key's last commit, in
 	// which no copy can claim, and a mark above that commit shows that the lease was this cluster's.
 	view := h.getView()
-	ownsLastLease := view.PresentHeight > 0 && view.PresentHeight < h.findHighestMark().Height
-	return ownsLastLease && newLeaseAfter(view.PresentHeight).Contains(view.Height+1) && h.hasIntactLogs()
+	ownsLastLease := view.LeaseHeight > 0 && view.LeaseHeight < h.findHighestMark().Height
+	return ownsLastLease && newLeaseAfter(view.LeaseHeight).Contains(view.Height+1) && h.hasIntactLogs()
 }
 
 // collectLogs returns the logs of the live replicas. One that ends below a vote on the network, such as that at shown,

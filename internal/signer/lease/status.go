@@ -128,8 +128,8 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 	}
 	return &Fence{
 		Missing: fmt.Sprintf("a lease, which the key claims after %d commits without it", Length),
-		Remedy: fmt.Sprintf("That takes about %d blocks, or up to %d if the node precommits only nil. "+
-			"If the chain stays at block %d, %s", Length+4, Length+16, height, confirmHalt),
+		Remedy: fmt.Sprintf("That takes up to about %d blocks. If the chain stays at block %d, %s",
+			ClaimLength, height, confirmHalt),
 		Command: resumeAtHeight,
 	}
 }

@@ -7,13 +7,12 @@ package lease
 
 import (
 	"cmp"
-	"math/bits"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
-	// Length is the number of heights that one committed precommit, or one resume, allows.
+	// Length is the number of heights by which a lease outlasts a committed precommit, or a resume.
 	Length = 10
 	// WindowSize is the number of recent commits that an Observation needs for every decision.
 	WindowSize = Length + 1
@@ -83,10 +82,10 @@ func (s Stop) merge(other Stop) Stop {
 type Terms struct {
 	// Held has the heights at which the epoch may sign any message.
 	Held Range `json:"held,omitzero"`
-	// Absent is the latest run of commits that lack the key.
+	// Absent is the latest run of commits that have the key as a validator, and at most an election vote of it.
 	Absent Range `json:"absent,omitzero"`
-	// PresentHeight is that of the last commit with a precommit of the key, by any copy.
-	PresentHeight int64 `json:"present_height,omitempty"`
+	// Election is zero while the epoch's own precommit is the latest.
+	Election Election `json:"election,omitzero"`
 	// TaggedHeight is that of the last commit with the epoch's own precommit.
 	TaggedHeight int64 `json:"tagged_height,omitempty"`
 	// InheritedTag, if not zero, is the epoch whose tag came with a Transfer.
@@ -104,13 +103,15 @@ type Terms struct {
 func (t Terms) Merge(other Terms) Terms {
 	merged := Terms{
 		Absent:        t.Absent.merge(other.Absent),
-		PresentHeight: max(t.PresentHeight, other.PresentHeight),
 		TaggedHeight:  max(t.TaggedHeight, other.TaggedHeight),
 		InheritedTag:  max(t.InheritedTag, other.InheritedTag),
 		IsGenerated:   t.IsGenerated || other.IsGenerated,
 		FirstLeaseEnd: min(cmp.Or(t.FirstLeaseEnd, other.FirstLeaseEnd), cmp.Or(other.FirstLeaseEnd, t.FirstLeaseEnd)),
 		Stop:          t.Stop.merge(other.Stop),
 		Boundary:      t.Boundary.merge(other.Boundary),
+	}
+	if merged.Absent.Last > merged.TaggedHeight {
+		merged.Election = t.Election.merge(other.Election)
 	}
 	for _, terms := range []Terms{t, other} {
 		isSecondFirstLease := terms.FirstLeaseEnd > merged.FirstLeaseEnd && terms.Held.Last == terms.FirstLeaseEnd
@@ -129,30 +130,6 @@ func (t Terms) ownsCommit(height int64) bool {
 
 // isUnbounded reports whether a generated key's first lease still waits for the first height that an RPC shows.
 func (t Terms) isUnbounded() bool { return t.IsGenerated && t.FirstLeaseEnd == 0 && t.Stop.Height == 0 }
-
-// isClaim reports whether message may be signed without a lease. The absent commits show that no copy holds a lease
-// for the height before it, and nobody claims that odd height, so no copy holds a lease for this one either. All
-// claimants of a height sign only nil, or all sign only the block that has the round's polka.
-func (t Terms) isClaim(message chain.Message) bool {
-	height := message.Height
-	firstAbsent := height - Length - 1
-	if message.Step != chain.StepPrecommit || height%2 != 0 || firstAbsent < 1 ||
-		!t.Absent.Contains(firstAbsent) || !t.Absent.Contains(height-2) {
-		return false
-	}
-	// The first claim of an absence is for a block. A copy that cannot tell whether this is the first signs neither.
-	earlier := Range{firstAbsent - 2, firstAbsent - 1}
-	if message.Block.IsNil() {
-		return isNilClaimHeight(height) && t.Absent.First <= earlier.First
-	}
-	return !isNilClaimHeight(height) || earlier.First <= t.PresentHeight && t.PresentHeight <= earlier.Last
-}
-
-// isNilClaimHeight reserves one of at most 12 heights for a node that gets blocks too late to precommit them. The
-// sequence has no period, so no rotation of proposers can make a node late at exactly the other heights.
-func isNilClaimHeight(height int64) bool {
-	return height%4 == 0 && bits.OnesCount64(uint64(height))%2 == 1
-}
 
 // ClaimFloor keeps the copies of a key from claiming within a lease that no commit shows: a generated key's first,
 // or that of a resume. It is part of the configuration, and so of every backup. The zero value allows any claim.

@@ -1,0 +1,164 @@
+package lease
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// Copies without a lease cannot hear each other, so two tagged claims for one slot would be two signatures. They first
+// hold an election, with precommits whose bytes are equal for every copy. Each period has one height for tagged claims
+// and two pairs of heights for election votes. An epoch votes at one height of each pair, and drops out when a commit
+// has a vote at the other, so each vote halves the rivals.
+const (
+	periodLength = 5
+	// electionVoteCount makes a tie as unlikely as equal tags.
+	electionVoteCount = 20
+	// incumbencyLength is the number of heights after a tagged precommit within which no election can end.
+	incumbencyLength = Length + (electionVoteCount/2-1)*periodLength
+	// ClaimLength is about the number of blocks after which a key that has lost its tag has a lease again.
+	ClaimLength = Length + (electionVoteCount/2+2)*periodLength
+
+	// electionTimeOffset puts the timestamp after those of the other validators. Of two central timestamps CometBFT takes
+	// the earlier as the next block's time, which must not be before that of this block.
+	electionTimeOffset = 30 * time.Second
+	// electionNanosecond is the fraction of a second that marks an election vote's timestamp.
+	electionNanosecond = 500_000_001
+	// minStallDuration is below the time that an operator needs for a resume.
+	minStallDuration = 3 * time.Second
+)
+
+// Election is what the commits show of the copies' election votes. Its lists are in descending order of height, and
+// followed by zero values.
+type Election struct {
+	// Commits are the latest without a tagged precommit. A node may be some blocks behind another's RPC.
+	Commits [4]ElectionCommit `json:"commits,omitzero"`
+	// Votes are the latest with an election vote. Some pairs may have two.
+	Votes [electionVoteCount + 4]ElectionCommit `json:"votes,omitzero"`
+	// StalledHeight is the last block at which the chain has stayed unusually long.
+	StalledHeight int64 `json:"stalled_height,omitempty"`
+}
+
+// ElectionCommit is the part of a Commit that an election needs.
+type ElectionCommit struct {
+	Height        int64 `json:"height,omitempty"`
+	NextBlockTime int64 `json:"next_block_time,omitempty,string"`
+	IsNil         bool  `json:"nil,omitempty"`
+}
+
+func (e Election) merge(other Election) Election {
+	mergeCommits(e.Commits[:], other.Commits[:])
+	mergeCommits(e.Votes[:], other.Votes[:])
+	e.StalledHeight = max(e.StalledHeight, other.StalledHeight)
+	return e
+}
+
+// mergeCommits leaves the latest of both lists in commits.
+func mergeCommits(commits, others []ElectionCommit) {
+	for _, other := range others {
+		if earlier := selectCommits(commits, other.Height); len(earlier) > 0 && earlier[0].Height < other.Height {
+			copy(earlier[1:], earlier)
+			earlier[0] = other
+		}
+	}
+}
+
+// selectCommits returns those up to lastHeight.
+func selectCommits(commits []ElectionCommit, lastHeight int64) []ElectionCommit {
+	for len(commits) > 0 && commits[0].Height > lastHeight {
+		commits = commits[1:]
+	}
+	return commits
+}
+
+func isElectionVote(precommit Precommit) bool {
+	return precommit.IsPresent && precommit.Timestamp%int64(time.Second) == electionNanosecond
+}
+
+func (c ElectionCommit) getVoteTimestamp() int64 {
+	return int64((time.Duration(c.NextBlockTime) + electionTimeOffset).Truncate(time.Second)) + electionNanosecond
+}
+
+// getPair returns the index of the pair that has height, which is no claim height, and 0 or 1 for its part in it.
+func getPair(height int64) (index, part int64) {
+	offset := height%periodLength - 1
+	return height/periodLength*2 + offset/2, offset % 2
+}
+
+func (e Epoch) isVotingHeight(height int64) bool {
+	index, part := getPair(height)
+	return int64(sha256.Sum256(fmt.Append(nil, uint64(e), index))[0]%2) == part
+}
+
+// countVotes returns the number of the latest votes, from firstHeight on, that are all at heights of the epoch. The
+// epoch is a candidate at height unless a rival's vote precedes them with no long gap since.
+func (e Epoch) countVotes(votes []ElectionCommit, firstHeight, height int64) (count int, isCandidate bool) {
+	hasGap := false
+	for index, vote := range votes {
+		if vote.Height < firstHeight {
+			break
+		}
+		hasGap = hasGap || height-vote.Height > Length+1
+		height = vote.Height
+		// Only the first vote of a pair counts, or two rivals would both drop out.
+		if _, part := getPair(height); part == 1 && index+1 < len(votes) && votes[index+1].Height == height-1 {
+			continue
+		}
+		if !e.isVotingHeight(height) {
+			return count, hasGap
+		}
+		count++
+	}
+	return count, true
+}
+
+// isNilHeight decides from commits that every voter knows. A vote has the kind of the one before it, or the other
+// kind once two pairs have passed without a vote.
+func isNilHeight(votes []ElectionCommit, height int64) bool {
+	if len(votes) > 0 && height-votes[0].Height <= Length+1 {
+		return votes[0].IsNil != (height-votes[0].Height > periodLength+2)
+	}
+	index, _ := getPair(height)
+	return isNilIndex(index)
+}
+
+// isNilIndex reserves one of at most 6 indexes for a node that gets blocks too late to precommit them. The sequence has
+// no period, so no rotation of proposers can make a node late at exactly the other heights.
+func isNilIndex(index int64) bool { return index%2 == 0 && bits.OnesCount64(uint64(index))%2 == 1 }
+
+// decideClaim returns what epoch may sign in place of message without a lease. The Length commits without a tagged
+// precommit show that no copy has a lease for the height: the next commit can give one only from the height after it.
+func (t Terms) decideClaim(epoch Epoch, message chain.Message) (chain.Message, bool) {
+	height, election := message.Height, t.Election
+	commits, votes := selectCommits(election.Commits[:], height-2), selectCommits(election.Votes[:], height-2)
+	if message.Step != chain.StepPrecommit || len(commits) == 0 || commits[0].Height != height-2 || height <= Length+1 ||
+		!t.Absent.Contains(height-Length-1) || !t.Absent.Contains(height-2) {
+		return message, false
+	}
+	// An operator may have resumed another copy during the stall, which only the commits after it can show.
+	if height <= election.StalledHeight+2 {
+		return message, false
+	}
+	voteCount, isCandidate := epoch.countVotes(votes, t.Absent.First, height)
+	if height%periodLength == 0 {
+		isIncumbent := t.TaggedHeight > 0 && height <= t.TaggedHeight+incumbencyLength
+		// Even two copies that tie then sign no double vote.
+		isExpectedKind := message.Block.IsNil() == isNilIndex(height/periodLength)
+		return epoch.stampMessage(message), isExpectedKind && (isIncumbent || voteCount >= electionVoteCount)
+	}
+	isExpectedKind := message.Block.IsNil() == isNilHeight(votes, height)
+	message.Block.Time = commits[0].getVoteTimestamp()
+	return message, isExpectedKind && isCandidate && epoch.isVotingHeight(height)
+}
+
+// isStall reports whether duration at one block is over twice the longest interval between the blocks of commits.
+func isStall(duration time.Duration, commits []Commit) bool {
+	limit := minStallDuration
+	for index := 1; index < len(commits); index++ {
+		limit = max(limit, 2*time.Duration(commits[index].NextBlockTime-commits[index-1].NextBlockTime))
+	}
+	return duration > limit
+}

@@ -1,0 +1,69 @@
+package lease_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
+)
+
+// TestOneOfSeveralCopiesWinsTheElection loses a tenth of the precommits, and has nil in another tenth of the requests.
+func TestOneOfSeveralCopiesWinsTheElection(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		n := newNetwork(t, smallPower)
+		n.followChain(random.IntN(1000))
+		var copies []*signertest.Cluster
+		for index := range 1 + random.IntN(3) {
+			copies = append(copies, n.NewCluster(fmt.Sprint("copy", index), 1, false, testKey))
+		}
+		firstHeight := n.height
+		hasLease := func(cluster *signertest.Cluster) bool { return n.getStatus(cluster).Lease.IsCurrent }
+		for !slices.ContainsFunc(copies, hasLease) {
+			require.Less(t, n.height-firstHeight, int64(5*lease.ClaimLength))
+			for _, cluster := range copies {
+				block := polkaBlock
+				if random.IntN(10) == 0 {
+					block = nilBlock
+				}
+				n.voteAt(cluster.Replicas[0], n.height+1, block)
+			}
+			if random.IntN(10) == 0 {
+				n.commitBlock(0)
+			} else {
+				n.commitSigned()
+			}
+		}
+		t.Logf("copyCount=%d blockCount=%d", len(copies), n.height-firstHeight)
+	})
+}
+
+func TestLastHolderClaimsWithoutAnElection(t *testing.T) {
+	for absentCount := lease.Length + 2; absentCount < 40; absentCount++ {
+		n := newNetwork(t, smallPower)
+		cluster := n.startGenerated(3)
+		n.showChain(cluster.Replicas[0], n.height)
+		n.followChain(absentCount)
+		require.LessOrEqual(t, n.followChain(15, cluster), 11, "absentCount=%d", absentCount)
+	}
+}
+
+func TestCopyDoesNotVoteBesideResumeAfterStall(t *testing.T) {
+	for blockCount := 15; blockCount < 25; blockCount++ {
+		n := newNetwork(t, smallPower)
+		n.followChain(blockCount)
+		resumed, other := n.startImported("resumed"), n.startImported("other")
+		for range 2 {
+			n.Advance(5 * time.Second)
+			n.showChain(resumed.Replicas[0], n.height)
+			n.showChain(other.Replicas[0], n.height)
+		}
+		require.NoError(t, n.resumeKey(resumed, &lease.Halt{Height: n.height}))
+		require.Zero(t, n.followChain(lease.Length, resumed, other))
+	}
+}
