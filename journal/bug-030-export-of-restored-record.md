@@ -16,3 +16,6 @@ the export too. `signer resume --key` ends a retirement that no export has follo
 provenance.
 
 **Cost.** A restored key that is no validator cannot be exported until it has a lease.
+
+A model that checked the fix still got a stale export after a stop was cleared. The height of a stop now counts as such a
+commit (`ClearedStopStillRefusesExport`).

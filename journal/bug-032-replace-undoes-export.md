@@ -10,5 +10,5 @@ be older than the log.
 
 **Tests.** `test/stock` `TestMockChain`: `ExportSurvivesReplacedReplicas`.
 
-**Cost.** A key that an earlier release imported with `--no-history` after an export still has the entry, so the upgrade
-retires it until the import is repeated.
+**Failed.** A model that checked the fix found that the upgrade retired a signing key whose export an earlier release had left in
+the registry. A replica that has signed above such an export now removes it (`UpgradeDropsStaleExport`).

@@ -14,3 +14,5 @@ so the next command with that home retires it on the old replicas.
 
 **Still open.** Old replicas that get the connection before any commit or command tells them can claim, and then stop the
 new cluster. They sign nothing twice. Their disks and inputs equal those of a cluster that has only restarted.
+
+A model that checked the fix found that the mark in the lost home blocked a second recovery. Naming the key now allows one.

@@ -14,3 +14,6 @@ halted the chain with no fault. So did a second failure while a key's lease had 
 --height` in a halt. Another copy may then precommit the block at that height, while this one may need nil to end the round.
 A silent holder looks like a lost one, so only giving up automatic claims would make the grant safe. Granting it beside a
 reference RPC would trade a stall for a double vote.
+
+A model that checked the fix found that a new node's block sync still ended the first lease. That lease now begins only once
+an RPC has caught up (`TestMockChain`, `FirstLeaseBeginsAfterSync`).

@@ -111,7 +111,7 @@ func TestStockMigrationNeverGivesTwoSigners(t *testing.T) {
 	first.requireAdminFailure("has moved to cluster", third.GetMigrationArguments()...)
 	requireOnlySigner(second)
 	second.runAdmin(third.GetMigrationArguments()...)
-	first.runAdmin(second.GetMigrationArguments()...)
+	first.requireAdminFailure(`has left cluster "second" again`, second.GetMigrationArguments()...)
 	requireOnlySigner(third)
 	third.runAdmin(first.GetMigrationArguments()...)
 	requireOnlySigner(first)

@@ -5,6 +5,8 @@ package stock
 import (
 	"fmt"
 	"os"
+	"strings"
+	"time"
 
 	cmtprivval "github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -35,6 +37,8 @@ var exportTests = map[string]func(*mockNetwork){
 	"MigrationAndExportCarryVotesOfHeight": moveKeyWithinHeight,
 	"MigrationCompletesAttachment":         migrateToAttachedTarget,
 	"ResumeEndsMigrationToLostTarget":      resumeAfterLossOfTarget,
+	"UpgradeDropsStaleExport":              upgradeWithStaleExport,
+	"ClearedStopStillRefusesExport":        exportAfterClearedStop,
 	"MigrationCarriesTrustedValidators":    migrateBesideOtherNetwork,
 }
 
@@ -227,4 +231,25 @@ func migrateToAttachedTarget(n *mockNetwork) {
 	n.attachValidator("next", "a", n.node.address, "")
 	n.migrateKey()
 	require.Contains(n.t, n.Run("cat next/a/config/registry.json"), n.rpcURL)
+}
+
+func upgradeWithStaleExport(n *mockNetwork) {
+	n.startSigning()
+	n.restartReplicas("cluster", `sed -i 's/"activated": true/"export": {"history": {"mark": {"height": 1}}}/' `+
+		`cluster/{$r,admin}/config/registry.json`)
+	shell.WaitUntil(n.t, "the registry has no export", func() bool {
+		return !strings.Contains(n.Run("cat cluster/a/config/registry.json"), `"export"`)
+	})
+	n.requireClaim()
+}
+
+func exportAfterClearedStop(n *mockNetwork) {
+	n.startSigning()
+	n.chain.AddBlock(time.Now())
+	n.chain.AddBlocks(1)
+	n.waitForStatus("another signer has used this key")
+	n.chain.AddBlocks(20)
+	require.NoError(n.t, n.resumeKeys("cluster"))
+	n.waitForStatus("stays at block 26")
+	n.requireFailure(exportScript+"cluster/admin", "commit 5 has a precommit above its mark")
 }

@@ -4,6 +4,7 @@ package stock
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -17,6 +18,7 @@ import (
 
 var statusTests = map[string]func(*mockNetwork){
 	"JailedKeyIsNotSigning":             reportJailedKey,
+	"FirstLeaseBeginsAfterSync":         beginFirstLeaseAfterSync,
 	"SyncingNodeOnHaltedChain":          reportSyncingNode,
 	"ReplicaWithTheOnlyNodeIsNeeded":    replaceReplicaWithOnlyNode,
 	"StoppedKeyYieldsTheConnection":     yieldConnectionOfStoppedKey,
@@ -43,7 +45,7 @@ func reportJailedKey(n *mockNetwork) {
 func reportSyncingNode(n *mockNetwork) {
 	n.startSigning()
 	n.attachValidator("cluster", "a", n.node.address,
-		"--rpc "+n.chain.StartServer(strings.NewReplacer(`"sync_info":{`, `"sync_info":{"catching_up":true,`).Replace))
+		"--rpc "+n.chain.StartServer(markCatchingUp))
 	n.node.waitForSigner()
 	n.waitForSigning(false)
 }
@@ -86,6 +88,10 @@ func retireRecoveredCluster(n *mockNetwork) {
 	n.requireClaim()
 	n.Run(recoverScript + "; " + recoverScript + "; " + exportScript + "next/admin")
 	n.requireFailure(recoverScript, "exported to a file")
+	n.startCluster("third")
+	const secondScript = "haltsafe signer recover --home cluster/admin --to third/admin --prepare"
+	n.requireFailure(secondScript, "name the keys")
+	n.Run(secondScript + " validator")
 	n.startReplicas(replicaNames...)
 	n.waitForReplicas("cluster")
 	n.requireRetired("cluster")
@@ -110,4 +116,23 @@ func importRecordOfAnotherGenesis(n *mockNetwork) {
 			data: [{public_key: $key, signed_messages: [{height: "900", round: "0", step: "precommit"}]}]}' > history.json`)
 	n.requireFailure("haltsafe key import validator --home cluster/admin --chain-id native-1 --format haltsafe "+
 		"--key-file node/config/priv_validator_key.json --state-file history.json", "metadata.genesis_hash")
+}
+
+func markCatchingUp(result string) string {
+	return strings.Replace(result, `"sync_info":{`, `"sync_info":{"catching_up":true,`, 1)
+}
+
+func beginFirstLeaseAfterSync(n *mockNetwork) {
+	n.createChain(n.generateKey("validator"), 5)
+	var pollCount atomic.Int32
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(func(result string) string {
+		if !strings.Contains(result, "sync_info") || strings.Contains(result, `"latest_block_height":"400"`) {
+			return result
+		}
+		pollCount.Add(1)
+		return markCatchingUp(result)
+	}))
+	shell.WaitUntil(n.t, "the replica has read the syncing node", func() bool { return pollCount.Load() > 2 })
+	n.addBlocks(395)
+	require.NotNil(n.t, n.requestPrevote())
 }

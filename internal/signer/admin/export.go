@@ -220,7 +220,7 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 			completeCount++
 		}
 		record.ProtectionState = record.ProtectionState.Merge(status.ProtectionState)
-		presentHeight = max(presentHeight, status.Lease.View.PresentHeight)
+		presentHeight = max(presentHeight, status.Lease.View.PresentHeight, status.Lease.Stop.Height)
 	}
 	if len(statuses) == 0 || !protocol.IsMajority(completeCount, statuses[0].Replica.Count) {
 		remedy := "see `haltsafe signer status`"

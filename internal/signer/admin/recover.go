@@ -30,7 +30,9 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 		return nil, err
 	}
 	if index := slices.IndexFunc(keys, func(key registry.Key) bool {
-		return key.Export != nil && key.Export.Destination != target.GetRegistry().Cluster.ID
+		// The cluster that it went to may be lost too. If not, the lease keeps the two apart.
+		isNamedAgain := key.Export != nil && len(options.Keys) > 0 && !key.Export.Destination.IsZero()
+		return key.Export != nil && key.Export.Destination != target.GetRegistry().Cluster.ID && !isNamedAgain
 	}); index >= 0 {
 		return nil, fmt.Errorf("key %q had already left cluster %q: name the keys to recover", keys[index].Name, cluster.Name)
 	}

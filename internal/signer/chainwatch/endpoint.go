@@ -88,6 +88,9 @@ func (e *endpoint) pollChain(ctx context.Context, verifier *verifier, trusted *t
 		return trusted, pollResult{err: err}
 	}
 	verified, observation, err := e.observeChain(ctx, verifier, trusted, status)
+	if observation != nil {
+		observation.IsSyncing = status.IsCatchingUp
+	}
 	return verified, pollResult{observation, status.IsCatchingUp || status.LatestHeight < verified.getHeight(), err}
 }
 

@@ -218,7 +218,8 @@ func (w *Watcher) recordPoll(polled *endpoint, verified *tip, result pollResult)
 	if verified.getHeight() > w.trusted.getHeight() {
 		w.trusted = verified
 	}
-	if best := w.findBestObservation(); !isAtSameHeight(best, w.published) {
+	best := w.findBestObservation()
+	if !isAtSameHeight(best, w.published) || best != nil && best.IsSyncing != w.published.IsSyncing {
 		w.publishObservation(best)
 	}
 }
@@ -232,7 +233,7 @@ func (w *Watcher) findBestObservation() (best *lease.Observation) {
 	for _, polled := range w.endpoints {
 		next := polled.result.observation
 		if next != nil && (best == nil || next.HasBlocks && !best.HasBlocks ||
-			next.HasBlocks == best.HasBlocks && next.Height > best.Height) {
+			next.HasBlocks == best.HasBlocks && (next.Height > best.Height || next.Height == best.Height && best.IsSyncing)) {
 			best = next
 		}
 	}

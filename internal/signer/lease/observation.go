@@ -17,6 +17,8 @@ type Observation struct {
 	// Powers and TotalPower are those of Height+1. Before the first block they may be unknown, and are then empty.
 	Powers     map[chain.PublicKey]int64
 	TotalPower int64
+	// IsSyncing means that the chain may be far above Height.
+	IsSyncing bool
 	// IsHalted means that Height has not changed for some time. AreNodesBehind adds that none of the replica's nodes
 	// takes part in the next height.
 	IsHalted, AreNodesBehind bool
@@ -101,9 +103,9 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 		lastHeight := max(observation.Height+2, h.findHighestMark().Height)
 		h.baseline = baseline{isSet: true, height: lastHeight, time: observation.Time}
 	}
-	// A node that is far behind the key's votes could not renew the lease in time.
+	// A node that is syncing, or far behind the key's votes, could not renew the lease in time.
 	signedHeight := h.replica.Log.HighWaterMark.Height
-	if h.terms.isUnbounded() && signedHeight < observation.Height+Length/2 {
+	if h.terms.isUnbounded() && !observation.IsSyncing && signedHeight < observation.Height+Length/2 {
 		h.terms.Held = newLeaseAfter(observation.Height)
 		h.terms.FirstLeaseEnd = h.terms.Held.Last
 	}

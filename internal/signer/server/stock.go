@@ -62,12 +62,25 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 			change.ClaimFloors[id] = lease.NewClaimFloor(status.Lease.FirstLeaseEnd)
 		}
 	}
-	if len(change.StockRoots)+len(change.ClaimFloors) == 0 {
+	for id := range isWatched {
+		if key := contents.Keys[id]; key.Export != nil && hasStaleExport(key, b.GetKeyStatus(id)) {
+			key.Revision, key.Export = key.Revision+1, nil
+			change.Keys[id] = key
+		}
+	}
+	if len(change.StockRoots)+len(change.ClaimFloors)+len(change.Keys) == 0 {
 		return
 	}
 	if err := b.server.mergeUpdate(home.Update{Registry: change}); err != nil {
 		b.server.Logger.Error("cannot store what the chain has shown", "chain", chainID, "error", err)
 	}
+}
+
+// hasStaleExport reports whether the key has returned and signed since an export in a registry of version 1 or 2. Such
+// an export has no ID, and outlasted an import without a history.
+func hasStaleExport(key registry.Key, status *protocol.KeyStatus) bool {
+	return key.Export.ID == 0 && status != nil && !status.Retired &&
+		status.HighWaterMark.Compare(key.Export.History.HighWaterMark) > 0
 }
 
 // applyAttachments makes the replica and the front end follow the registry's stock nodes.
@@ -91,8 +104,12 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 			})
 		}
 	}
-	s.applyChange(func(time.Duration) {
-		s.replica.SetExportedKeys(contents.FindExportedKeys())
+	s.applyChange(func(now time.Duration) {
+		isExported := contents.FindExportedKeys()
+		for id := range isExported {
+			isExported[id] = !hasStaleExport(contents.Keys[id], s.replica.GetKeyStatus(now, id))
+		}
+		s.replica.SetExportedKeys(isExported)
 		s.replica.SetWatchedKeys(isWatched)
 		s.replica.SetClaimFloors(contents.ClaimFloors)
 		s.replica.SetAttachedReplicas(contents.FindAttachedReplicas())
