@@ -97,7 +97,8 @@ func TestFollowValidatorsOfAnyKeyType(t *testing.T) {
 	require.Len(t, observation.Commits, lease.WindowSize)
 	absent, present := observation.Commits[lease.WindowSize-2], observation.Commits[lease.WindowSize-1]
 	require.EqualValues(t, 21, present.Height, "the commit of the latest block is not canonical yet")
-	require.Equal(t, lease.Precommit{IsPresent: true, Timestamp: ownTimestamp.UnixNano()}, present.Precommits[ownKey])
+	expected := lease.Precommit{IsPresent: true, IsNil: true, Timestamp: ownTimestamp.UnixNano()}
+	require.Equal(t, expected, present.Precommits[ownKey])
 	require.False(t, absent.Precommits[ownKey].IsPresent)
 }
 
