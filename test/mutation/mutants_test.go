@@ -187,7 +187,7 @@ var mutants = []mutant{
 	},
 	{
 		"no new nonce after a move",
-		[]edit{skipStatement(safety+"/halt.go", "may have signed until now.")},
+		[]edit{skipStatement(safety+"/statements.go", "may have signed until now.")},
 		replication,
 		"MovedReplicas",
 		assertion,
