@@ -15,3 +15,5 @@ a clone.
 **Cost and alternatives:** An image from before the upgrade can still take the old identity, until `identity.json` is deleted and the next
 claim commits. The log names only a key's first identity, so a replica that had got its UUID before the upgrade, and no key since, counts as
 moved once.
+
+The file first lay in the home's root, so a backup omitted it, and a restore in place counted as a move. It is now in `config/`.

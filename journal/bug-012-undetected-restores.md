@@ -13,3 +13,6 @@ also holds its own inode and birth time.
 
 **Cost and alternatives:** One unsynced write of 42 bytes per batch. Renaming a whole earlier home back still leaves no evidence, like a
 block-level rollback.
+
+An independent check restored a home of the previous release, whose position files are empty. Such a file now counts as copied if its
+birth time is later than its modification time.

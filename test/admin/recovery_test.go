@@ -135,3 +135,11 @@ func TestRecoveryToClusterWithObsoleteClaimWaitsForSignature(t *testing.T) {
 	require.Greater(t, len(d.readSignatures("main")), signatureCount)
 	d.requireNoDoubleSignature()
 }
+
+func TestKeyThatWasGeneratedBeforeGrowthStartsChain(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
+	d.configureChain(quorumPower)
+	d.Run(d.prepareGrowth("w"))
+	d.startNodes()
+}

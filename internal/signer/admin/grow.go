@@ -67,12 +67,23 @@ func (a *Admin) GrowCluster(ctx context.Context, specs []ReplicaSpec) error {
 			return err
 		}
 	}
-	if len(a.GetRegistry().Cluster.Members) == 1 {
-		if err := a.growFirstReplica(ctx, cluster); err != nil {
-			return err
+	if len(a.GetRegistry().Cluster.Members) > 1 {
+		return a.publishChange(ctx, a.newChange())
+	}
+	if err := a.growFirstReplica(ctx, cluster); err != nil {
+		return err
+	}
+	next := a.newChange()
+	// The first replica was the whole cluster, so a key that is new there has never signed.
+	if first := a.sendCommands(ctx, nil, allKeys)[0].status; first != nil {
+		for _, status := range first.Keys {
+			isUnused := status.State == protocol.StateIntact && status.ProtectionState == protocol.ProtectionState{}
+			if isUnused && !status.Key.Stock && status.Claims.Latest == nil {
+				next.generatedKeys = append(next.generatedKeys, status.Key)
+			}
 		}
 	}
-	return a.publishChange(ctx, a.newChange())
+	return a.publishChange(ctx, next)
 }
 
 // checkPreparedReplica requires member to run with the replicas of cluster, whose order and roles can never change.

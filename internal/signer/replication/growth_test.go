@@ -72,3 +72,20 @@ func TestSingleReplicaRecoversKeyOfThree(t *testing.T) {
 	proveHalt(0, single.Replicas...)
 	requireSigned(t, single.Replicas[0], newPrevote(1, 2, noBlock))
 }
+
+func TestGrownClusterResumesHaltWithStateOfFirstReplica(t *testing.T) {
+	for evidence, expected := range map[string]protocol.KeyState{
+		"": protocol.StateIntact, "copy": protocol.StateRestored,
+	} {
+		world, single := startCluster(t, 1, testKey)
+		single.Replicas[0].Stop()
+		grown := world.NewCluster("main", 3, false, testKey)
+		a, b := grown.Restart(indexA, single.Replicas[0].Disk, evidence), grown.Replicas[indexB]
+		showHeight(grown.Replicas...)
+		heal(world)
+		require.Equal(t, inBothSets(expected), attest(b).States)
+		proveHalt(0, a, b)
+		heal(world)
+		requireSigned(t, b, newPrevote(1, 2, noBlock))
+	}
+}

@@ -118,8 +118,8 @@ func (k *KeyState) getListedMachine(group *Group, index int) chain.Hash {
 // isListed reports whether this machine may sign under the group's claim. Until a claim lists machines any may try,
 // and the attesters choose one.
 func (k *KeyState) isListed(group *Group) bool {
-	return !k.IsRetired(group) && !k.IsForeign(group) &&
-		(!group.claim.IsBound() || k.policy.isListedMachine(group, k.process.Index, k.process.Member.Identity))
+	return !k.IsRetired(group) && !k.IsForeign(group) && (!group.claim.IsBound() || k.isAddedByGrowth(group) ||
+		k.policy.isListedMachine(group, k.process.Index, k.process.Member.Identity))
 }
 
 // HasOutdatedRegistry reports whether the group's claim shows that the cluster has more replicas than this one knows.
@@ -131,6 +131,12 @@ func (k *KeyState) HasOutdatedRegistry(group *Group) bool {
 // the group's claim. A claim with one member admits only indexes 0 and 1, so that every majority has index 0.
 func (k *KeyState) HasDisjointMajority(group *Group) bool {
 	return k.HasOutdatedRegistry(group) || k.process.Index > k.countOwnMembers(group)
+}
+
+// isAddedByGrowth reports whether this is the second replica under a claim of one. It signs only together with the
+// first, so neither its machine nor its record matters.
+func (k *KeyState) isAddedByGrowth(group *Group) bool {
+	return k.process.Index == k.countOwnMembers(group)
 }
 
 // countOwnMembers returns the size of this cluster by the group's claim, or by the registry if that claim lists none

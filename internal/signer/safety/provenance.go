@@ -25,7 +25,7 @@ func (k *KeyState) GetState(group *Group) protocol.KeyState {
 
 // getLogState is GetState without regard to a missing signature, which another record may supply.
 func (k *KeyState) getLogState(group *Group) protocol.KeyState {
-	isComplete := k.provenance == protocol.ProvenanceComplete || k.statements.isLaunchConfirmed
+	isComplete := k.provenance == protocol.ProvenanceComplete || k.statements.isLaunchConfirmed || k.isAddedByGrowth(group)
 	switch {
 	case group.membership == MembershipContinuous:
 		return protocol.StateContinuous

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	identityAliasFile = "identity.json"
+	identityAliasFile = "config/identity.json"
 	// Releases up to this log version ran without a platform UUID that they could not read.
 	lastLogVersionWithoutUUID = 2
 )

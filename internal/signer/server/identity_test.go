@@ -29,7 +29,9 @@ var (
 // newIdentityHome returns a home, and its identities without and with the original's UUID.
 func newIdentityHome(t *testing.T) (path string, withoutUUID, withUUID chain.Hash) {
 	path = t.TempDir()
-	require.NoError(t, os.Mkdir(filepath.Join(path, home.DataDirectory), 0o700))
+	for _, name := range []string{home.DataDirectory, filepath.Dir(home.ConfigFile)} {
+		require.NoError(t, os.Mkdir(filepath.Join(path, name), 0o700))
+	}
 	return path, requireIdentity(t, path, nil, newUUIDReader("", fs.ErrNotExist, "")),
 		requireIdentity(t, path, nil, readOriginalUUID)
 }
@@ -68,6 +70,7 @@ func TestUpgradeKeepsIdentityOnlyOnOriginalMachine(t *testing.T) {
 			require.Equal(t, withoutUUID, requireIdentity(t, path, records, readOriginalUUID))
 			require.NotEqual(t, withoutUUID, requireIdentity(t, path, records, readCloneUUID))
 		}
+		require.FileExists(t, filepath.Join(path, filepath.Dir(home.ConfigFile), "identity.json"), "backups hold config/")
 	}
 }
 

@@ -42,7 +42,8 @@ func (l *Log) detectOverwrite(names []string, reached, last batchID) (RestoreEvi
 	return SignNone, ""
 }
 
-// isPositionFileCopied reports whether the file holds another identity than its own. A power loss can leave none.
+// isPositionFileCopied reports whether the file holds another identity than its own. After a power loss or an
+// earlier release it holds none, but a copy that keeps file times is then younger than its content.
 func (l *Log) isPositionFileCopied(name string) bool {
 	file, err := os.Open(l.getPath(name))
 	if err != nil {
@@ -52,7 +53,14 @@ func (l *Log) isPositionFileCopied(name string) bool {
 	var stored fileIdentity
 	_, scanErr := fmt.Fscanln(file, &stored.inode, &stored.birthTime)
 	actual, err := readFileIdentity(int(file.Fd()))
-	return scanErr == nil && err == nil && actual != stored
+	info, statErr := file.Stat()
+	switch {
+	case err != nil || statErr != nil:
+		return false
+	case scanErr != nil:
+		return actual.birthTime > info.ModTime().Add(positionInterval).UnixNano()
+	}
+	return actual != stored
 }
 
 func writePositionFile(path string) error {

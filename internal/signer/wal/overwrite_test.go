@@ -62,7 +62,11 @@ func TestUnwritableLockFileIsNotReportedAsLocked(t *testing.T) {
 func TestRestoreThatKeepsInodesCountsAsRestore(t *testing.T) {
 	const moveBack = "rm -r home/data && mv backup home/data"
 	for name, scripts := range map[string][2]string{
-		"mv back after a copy":  {"mv home/data backup && cp -a backup home/data", moveBack},
+		"mv back after a copy": {"mv home/data backup && cp -a backup home/data", moveBack},
+		"an earlier release's": {
+			"cp -a home backup && truncate -s0 backup/data.position backup/data/POS* && touch -t 202001010000 backup/data/*",
+			"rm home/data/POSITION-* && cp -a backup/. home/",
+		},
 		"mv back after a wipe":  {"mv home/data backup", moveBack},
 		"copy that deletes":     {"cp -a home/data backup", "rm home/data/POSITION-* && cp -a backup/log.* home/data/"},
 		"the same for the home": {"cp -a home backup", "rm home/data/POSITION-* && cp -a backup/. home/"},
