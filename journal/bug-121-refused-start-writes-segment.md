@@ -11,3 +11,4 @@ segment that has only its first record, which bounds the other failing starts. O
 read its files without the lock.
 
 **Test:** `TestRefusedAndIdleStartsAddNoSegment`.
+The original reproduction's version 3 now counts as damage, so a copy with a valid later version was run too.

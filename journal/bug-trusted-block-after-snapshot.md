@@ -13,3 +13,6 @@ trust rule, and its test showed that an old set could then supply the snapshot, 
 **Test:** `TestSyncWithTrustedBlockAfterSnapshotAndChangeOfStake`.
 
 **Cost:** One request per block between the two, only after such a change of stake.
+
+A rerun found a second stall: the last block waited for a reachable quorum, which needed this node, and a node below its
+trusted block counts as catching up. The operator has seen that block committed, so it no longer waits.

@@ -98,7 +98,8 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 		}
 	}
 	p.isCatchingUp.Store(decision.CatchingUp)
-	if !decision.CatchingUp && !p.config.MayCommit(height) {
+	// Below the trusted block the node does not count as reachable, so a quorum that needs it would never form.
+	if !decision.CatchingUp && height > p.config.Trusted.Height && !p.config.MayCommit(height) {
 		return errCommitDeferred
 	}
 	delete(p.fetches, height)

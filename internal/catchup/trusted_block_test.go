@@ -37,7 +37,10 @@ func TestSyncWithTrustedBlockAfterSnapshotAndChangeOfStake(t *testing.T) {
 	source.CommitBlock(t, network.NewValidatorCreation("majority", 1000))
 	commitWithBareQuorum(t, source, 6)
 	fork.CommitTransferBlocks(t, 40, 0)
-	trustSource := func(config *Config) { config.Trusted = getLastBlock(source) }
+	trustSource := func(config *Config) {
+		config.Trusted = getLastBlock(source)
+		config.MayCommit = func(int64) bool { return false } // The halted chain needs this node.
+	}
 	syncer, peers := startFollower(t, network.StartNode(t, pruningOptions), trustSource, source)
 	waitForState(t, syncer, source, peers...)
 
@@ -73,19 +76,21 @@ func TestSyncAgainAfterPeersHavePrunedTrustedBlock(t *testing.T) {
 }
 
 func TestKeepNoFalseBlockBelowSnapshotOfTrustedChain(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {
+	for _, isTrustedLater := range []bool{false, true} {
+		t.Run(fmt.Sprint("isTrustedLater=", isTrustedLater), func(t *testing.T) {
 			t.Parallel()
 			network, complete := newSource(t, executiontest.Options{})
 			pruned := network.StartNode(t, pruningOptions)
 			copyBlocks(t, complete, pruned)
 			options := executiontest.Options{FS: vfs.NewMem(), Trusted: getLastBlock(pruned)}
-			node := network.StartNode(t, options)
-			node.CommitTransferBlocks(t, 3, 0)
-			if isRestarted {
-				require.NoError(t, node.Close())
-				node = network.StartNode(t, options)
+			firstOptions := options
+			if isTrustedLater {
+				firstOptions.Trusted = execution.TrustedBlock{}
 			}
+			node := network.StartNode(t, firstOptions)
+			node.CommitTransferBlocks(t, 3, 0)
+			require.NoError(t, node.Close())
+			node = network.StartNode(t, options)
 			hosts := p2ptest.NewHosts(t, 3)
 			config := newConfig(hosts[0], node)
 			config.Trusted = options.Trusted
@@ -95,7 +100,7 @@ func TestKeepNoFalseBlockBelowSnapshotOfTrustedChain(t *testing.T) {
 			p2ptest.Start(t, hosts...)
 			syncer.SetPeerHeight(hosts[1].ID(), 30)
 			require.NoError(t, syncer.restoreAnyOffer(t.Context(), 4))
-			if isRestarted {
+			if isTrustedLater {
 				require.ErrorIs(t, syncer.repairDamage(t.Context()), execution.ErrFalseChain)
 				return
 			}

@@ -101,6 +101,9 @@ func (e *Executor) commitBlock(ctx context.Context, state *chain.State, decision
 		Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, TransactionHashes: hashes,
 		Results: response, State: next, DeferSync: decision.CatchingUp && e.hasCheckpointBarrier,
 	})
+	if err == nil && next.Height == e.config.Trusted.Height {
+		err = e.updateConfirmedHead()
+	}
 	if err != nil {
 		return err
 	}

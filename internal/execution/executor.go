@@ -68,8 +68,6 @@ type Executor struct {
 	inspections inspectionCache
 	// hasCheckpointBarrier is set if the application syncs the store before it makes its own state durable.
 	hasCheckpointBarrier bool
-	// initialHead is the store's head at the end of Open.
-	initialHead store.Checkpoint
 
 	// mismatch is nil, and ready is closed, once the application holds the store's state.
 	mismatch atomic.Pointer[Mismatch]
@@ -108,8 +106,7 @@ func Open(ctx context.Context, config Config) (*Executor, error) {
 	if err := executor.runHandshake(ctx, executor.hasCheckpointBarrier); err != nil {
 		return nil, err
 	}
-	executor.initialHead = config.Store.Head()
-	return executor, nil
+	return executor, executor.updateConfirmedHead()
 }
 
 // State returns the state after the last committed block. It does not wait for execution.

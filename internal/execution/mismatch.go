@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func (e *Executor) AdoptBlock(ctx context.Context, before *chain.State, entry st
 		err = e.moveStore(checkpoint, false)
 	}
 	if err == nil {
-		err = e.config.Store.CommitBlock(entry)
+		err = cmp.Or(e.config.Store.CommitBlock(entry), e.updateConfirmedHead())
 	}
 	if err == nil {
 		err = e.runHandshake(ctx, false)
@@ -120,10 +121,11 @@ func (e *Executor) moveStore(checkpoint store.Checkpoint, keepsBlocks bool) erro
 	if err := e.discardUnconfirmedBlocks(); err != nil {
 		return err
 	}
+	move := e.config.Store.Reset
 	if keepsBlocks || e.config.RetainBlocks == 0 || skippedCount < e.config.RetainBlocks {
-		return e.config.Store.SkipTo(checkpoint)
+		move = e.config.Store.SkipTo
 	}
-	return e.config.Store.Reset(checkpoint)
+	return cmp.Or(move(checkpoint), e.updateConfirmedHead())
 }
 
 func (e *Executor) publishCheckpoint(checkpoint store.Checkpoint) {

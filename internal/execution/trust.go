@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 // ErrFalseChain means that the node's chain lacks the trusted block.
@@ -35,12 +36,24 @@ func (e *Executor) checkStoredChain() error {
 	return e.config.Trusted.CheckBlock(commit.Height, commit.Block.Hash)
 }
 
-// discardUnconfirmedBlocks precedes a skip to a later height, after which no hash would connect the blocks that
-// peers have supplied since Open to the trusted block. They are fetched again like the skipped ones.
-func (e *Executor) discardUnconfirmedBlocks() error {
-	if height := e.config.Store.Height(); height >= e.config.Trusted.Height || e.initialHead.State == nil ||
-		height == e.initialHead.State.Height {
-		return nil
+// updateConfirmedHead marks where a sync toward the trusted block began, for as long as the store is below it.
+func (e *Executor) updateConfirmedHead() error {
+	_, err := e.config.Store.LoadConfirmedHead()
+	switch isBelow := e.config.Store.Height() < e.config.Trusted.Height; {
+	case isBelow && errors.Is(err, store.ErrNotFound):
+		return e.config.Store.SaveConfirmedHead()
+	case !isBelow && err == nil:
+		return e.config.Store.RemoveConfirmedHead()
 	}
-	return e.config.Store.SkipTo(e.initialHead)
+	return ignoreUnavailable(err)
+}
+
+// discardUnconfirmedBlocks precedes a skip to a later height, after which no hash would connect the blocks of that
+// sync to the trusted block. They are fetched again like the skipped ones.
+func (e *Executor) discardUnconfirmedBlocks() error {
+	confirmed, err := e.config.Store.LoadConfirmedHead()
+	if err != nil || confirmed.State.Height >= e.config.Store.Height() {
+		return ignoreUnavailable(err)
+	}
+	return e.config.Store.SkipTo(confirmed)
 }

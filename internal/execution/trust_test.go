@@ -27,4 +27,11 @@ func TestRefuseAnotherBlockAtTrustedHeight(t *testing.T) {
 	require.ErrorIs(t, err, execution.ErrFalseChain)
 	options.Trusted.Hash = decisions[1].ID.Hash
 	network.StartNode(t, options)
+
+	node = network.StartNode(t, executiontest.Options{Trusted: options.Trusted})
+	for _, decision := range decisions {
+		require.NoError(t, node.ApplyBlock(t.Context(), decision))
+		_, err := node.Store.LoadConfirmedHead()
+		require.Equal(t, node.Store.Height() < 2, err == nil, "a later skip discards only unconfirmed blocks")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
@@ -57,16 +58,35 @@ func blockReferenceFromProto(wire *storepb.BlockReference) (blockReference, erro
 // restore. The application and the store cannot switch atomically; after a crash between the two,
 // LoadRestoreTarget supplies the argument of the missing Reset.
 func (s *Store) SaveRestoreTarget(checkpoint Checkpoint) error {
-	return s.runWrite("save restore target", func() error {
-		return s.directory.writeFileDurably(restoreName, checkpoint.encodeRecord(restoreFormatVersion, 0, nil))
-	})
+	return s.saveCheckpoint(restoreName, checkpoint)
 }
 
 // LoadRestoreTarget returns the checkpoint of the last SaveRestoreTarget since a Reset, or ErrNotFound.
-func (s *Store) LoadRestoreTarget() (Checkpoint, error) {
-	item, err := s.directory.readRecord(restoreName, restoreFormatVersion, 0)
+func (s *Store) LoadRestoreTarget() (Checkpoint, error) { return s.loadCheckpoint(restoreName) }
+
+// SaveConfirmedHead durably records that all later blocks are unconfirmed, until RemoveConfirmedHead.
+func (s *Store) SaveConfirmedHead() error { return s.saveCheckpoint(confirmedName, s.Head()) }
+
+// LoadConfirmedHead returns the head at the time of SaveConfirmedHead, or ErrNotFound.
+func (s *Store) LoadConfirmedHead() (Checkpoint, error) { return s.loadCheckpoint(confirmedName) }
+
+// RemoveConfirmedHead durably confirms all blocks.
+func (s *Store) RemoveConfirmedHead() error {
+	return s.runWrite("remove "+confirmedName, func() error {
+		return errors.Join(s.directory.removeFile(confirmedName), durable.SyncDirectory(s.directory.fs, s.directory.path))
+	})
+}
+
+func (s *Store) saveCheckpoint(name string, checkpoint Checkpoint) error {
+	return s.runWrite("save "+name, func() error {
+		return s.directory.writeFileDurably(name, checkpoint.encodeRecord(restoreFormatVersion, 0, nil))
+	})
+}
+
+func (s *Store) loadCheckpoint(name string) (Checkpoint, error) {
+	item, err := s.directory.readRecord(name, restoreFormatVersion, 0)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalidRecord) {
-		return Checkpoint{}, fmt.Errorf("restore target: %w", ErrNotFound)
+		return Checkpoint{}, fmt.Errorf("file %s: %w", name, ErrNotFound)
 	}
 	if err != nil {
 		return Checkpoint{}, err

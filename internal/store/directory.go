@@ -17,6 +17,7 @@ import (
 const (
 	temporaryName = "writing.tmp"
 	restoreName   = "restore"
+	confirmedName = "confirmed"
 	lockName      = "lock"
 )
 
