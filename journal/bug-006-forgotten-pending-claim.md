@@ -13,6 +13,8 @@ claim newer than the retirement cannot call a handover uncontested.
 **Tests:** spec/attester.pml with `LIVE_MIGRATION`, `TestAttestersKeepPendingClaimThroughLiveMigration`,
 `TestAttesterThatHasSignedItsMigrationStoresNoClaim`. The reproduction's halted `key migrate` no longer exits with 0; a copy ignores that.
 
+`TestRestoredSourceStaysFencedAfterAttesterHasMigrated` runs the real binary.
+
 **Cost and alternatives:** A validator whose migration is interrupted during a halt does not count toward other handovers until it is
 repeated. Expiring a handover after two heights was rejected: the claim usually misses the first block, so most handovers would have needed
 a renewal.

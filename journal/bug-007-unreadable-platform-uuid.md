@@ -12,6 +12,8 @@ a clone.
 
 **Tests:** server/identity_test.go. The reproduction's original no longer starts; a copy that sets the variable on both machines passes.
 
+`TestReplicaRefusesToStartWithUnreadablePlatformUUID` runs the real binary.
+
 **Cost and alternatives:** An image from before the upgrade can still take the old identity, until `identity.json` is deleted and the next
 claim commits. The log names only a key's first identity, so a replica that had got its UUID before the upgrade, and no key since, counts as
 moved once.

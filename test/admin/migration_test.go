@@ -64,20 +64,52 @@ func resetChain(t *testing.T) *deployment {
 	return d
 }
 
+// haltChain restarts the outsider with a halt height, and returns once it has reached that.
+func (d *deployment) haltChain() (stopOutsider func()) {
+	d.stop("outsider")
+	var haltHeight int64
+	for _, signature := range d.readSignatures("outside*") {
+		haltHeight = max(haltHeight, signature.Message.Height+2)
+	}
+	stopOutsider = d.Start("outsider", fmt.Sprint(d.processes["outsider"].commandLine, " --halt-height ", haltHeight))
+	d.waitForHeight(haltHeight)
+	return stopOutsider
+}
+
+func (d *deployment) handOverToNext() {
+	d.waitForStatus("the chain is halted")
+	shell.WaitUntil(d.t, "the target signs", func() bool {
+		_, err := d.Try(migrateToNext + " --timeout 10s")
+		require.Error(d.t, err)
+		return strings.Contains(err.Error(), migration.WaitingAfterHandover)
+	})
+}
+
+func TestRestoredSourceStaysFencedAfterAttesterHasMigrated(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.startCluster("outside-next", "a")
+	stopOutsider := d.haltChain()
+	d.handOverToNext()
+	// No running node holds the claim, so it does not commit.
+	d.stop("primary", "main/a")
+	stopOutsider()
+	d.start("outsider")
+	d.waitForHeight(d.getStatus("outside").Keys[0].HighWaterMark.Height + 2)
+	d.Run("haltsafe key migrate --home outside/admin --to outside-next/admin --credentials nodes")
+	d.haltChain()
+
+	d.Run("rm -r main/a/data nodes/primary/config/signers/next.toml")
+	d.start("main/a", "primary")
+	d.waitForStatus(`validators\s+have\s+stored\s+the\s+claim`)
+}
+
 func TestHaltedMigrationIsNotFinalAndSurvivesLossOfTarget(t *testing.T) {
 	d := launchWithImportedKey(t, blockingPower)
 	d.startCluster("next", "a")
 	d.startCluster("spare", "a")
-	d.stop("outsider")
-	haltHeight := d.getStatus("main").Keys[0].HighWaterMark.Height + 2
-	stopOutsider := d.Start("outsider", fmt.Sprint(d.processes["outsider"].commandLine, " --halt-height ", haltHeight))
-	d.waitForHeight(haltHeight)
-	d.waitForStatus("the chain is halted")
-	shell.WaitUntil(t, "the target signs", func() bool {
-		_, err := d.Try(migrateToNext + " --timeout 10s")
-		require.Error(t, err)
-		return strings.Contains(err.Error(), migration.WaitingAfterHandover)
-	})
+	stopOutsider := d.haltChain()
+	d.handOverToNext()
 
 	d.stop("next/a")
 	stopOutsider()
