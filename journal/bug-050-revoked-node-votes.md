@@ -18,3 +18,7 @@ needs no lock, majority or writable home to begin.
 **Cost and alternatives:** While a running replica cannot store changes, they exit with an error although they apply elsewhere. Registry
 frames between replicas are over twice as large. Keeping the whole unwritten registry in memory was rejected: a restart would then undo a
 growth.
+
+An earlier release may have issued a certificate that no replica has seen. A revoked name therefore admits only certificates that this
+release has registered. If a name is issued again, a replica restored from between the two commands refuses that node until a peer or
+`signer status` updates it.

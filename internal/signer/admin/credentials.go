@@ -63,7 +63,19 @@ func (a *Admin) registerCertificates(ctx context.Context, edit func(*registry.Re
 		return err
 	}
 	defer unlock()
-	return ignorePartialDelivery(a.applyChange(ctx, edit))
+	hasRevokedName := false
+	err = a.applyChange(ctx, func(current *registry.Registry, next *change) error {
+		err := edit(current, next)
+		for _, entry := range next.Credentials {
+			hasRevokedName = hasRevokedName || current.RevokedNames[entry.Name]
+		}
+		return err
+	})
+	// A replica accepts a certificate with such a name only once it has stored the entry.
+	if hasRevokedName {
+		return err
+	}
+	return ignorePartialDelivery(err)
 }
 
 // issueCertificates records the certificates in next, so that they can be listed and revoked.
@@ -72,7 +84,12 @@ func (a *Admin) issueCertificates(next *change, subjects ...pki.Subject) ([]*pki
 	if err != nil {
 		return nil, err
 	}
-	return next.addCertificates(authority, a.entropy, subjects)
+	certificates, err := next.addCertificates(authority, a.entropy, subjects)
+	sequence := uint64(len(a.GetRegistry().Credentials)) // No entry is ever deleted.
+	for _, certificate := range certificates {
+		next.Credentials[certificate.Subject.Serial] = registry.Credential{Subject: certificate.Subject, Sequence: sequence}
+	}
+	return certificates, err
 }
 
 // IssueNodeCredentials returns a credential for each node, which the cluster has registered.
@@ -110,10 +127,6 @@ func (a *Admin) addNodeCredentials(
 	certificates, err := a.issueCertificates(next, subjects...)
 	if err != nil {
 		return nil, err
-	}
-	for serial, entry := range next.Credentials {
-		entry.Sequence = uint64(len(contents.Credentials)) // No entry is ever deleted.
-		next.Credentials[serial] = entry
 	}
 	credentials := make([]client.Credential, len(nodes))
 	for index, certificate := range certificates {
@@ -174,7 +187,7 @@ func (a *Admin) ListCredentials(status Status) []registry.Credential {
 func (a *Admin) ListNodes(keys []registry.Key) []NodeSpec {
 	latest, sequences := *a.GetRegistry(), map[string]uint64{}
 	for _, credential := range latest.Credentials {
-		if !credential.Revoked {
+		if !credential.Revoked && credential.Role == pki.RoleNode {
 			sequences[credential.Name] = max(sequences[credential.Name], credential.Sequence)
 		}
 	}

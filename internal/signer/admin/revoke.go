@@ -59,8 +59,11 @@ func (a *Admin) planRevocation(current *registry.Registry, status Status, next *
 	known := status.addConnectedCertificates(current)
 	for _, selector := range serialsOrNames {
 		count := next.revokeCredentials(known, func(subject pki.Subject) bool {
-			isClient := subject.Role == pki.RoleNode || subject.Role == pki.RoleObserver
-			return strings.EqualFold(subject.Serial, selector) || isClient && subject.Name == selector
+			if subject.IsClient() && subject.Name == selector {
+				next.RevokedNames[selector] = true
+				return true
+			}
+			return strings.EqualFold(subject.Serial, selector)
 		})
 		if count == 0 {
 			return fmt.Errorf("cluster %q has issued no certificate with serial or node name %q", known.Cluster.Name, selector)

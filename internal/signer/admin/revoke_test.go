@@ -118,9 +118,12 @@ func TestOlderHomeRevokesCertificatesThatItHasNotIssued(t *testing.T) {
 	older := c.openHome(c.copyHome(DirectoryName))
 	idle, connected := c.issueCredential("node", "key"), c.issueUnregistered(c.key, testChainID)
 	require.NoError(t, c.connectNode(t.Context(), connected, "a", "a"))
+	unknown := c.issueUnregistered(c.key, testChainID)
 	require.NoError(t, older.RevokeCredentials(t.Context(), []string{"node"}, true))
 	require.ErrorContains(t, c.checkAccess(idle, "a"), "is revoked")
 	require.ErrorContains(t, c.checkAccess(connected, "a"), "is revoked")
+	require.ErrorContains(t, c.checkAccess(unknown, "a"), "is revoked")
+	require.NoError(t, c.checkAccess(c.issueCredential("node", "key"), "a"))
 }
 
 func TestConcurrentRevocationsFromTwoHomesKeepOneNode(t *testing.T) {

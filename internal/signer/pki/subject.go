@@ -53,6 +53,9 @@ func (s Subject) String() string {
 	return fmt.Sprintf("%s %q (serial %s)", s.Role, s.Name, s.Serial)
 }
 
+// IsClient reports whether the holder is a node or an observer.
+func (s Subject) IsClient() bool { return s.Role == RoleNode || s.Role == RoleObserver }
+
 // Equal compares everything but the approvals.
 func (s Subject) Equal(other Subject) bool {
 	return slices.Equal(s.getSignBytes(""), other.getSignBytes(""))

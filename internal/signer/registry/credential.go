@@ -13,7 +13,7 @@ import (
 type Credential struct {
 	pki.Subject
 	Revoked bool `json:"revoked,omitempty"`
-	// Sequence orders the certificates of nodes by their issue. It is zero in a registry before version 3.
+	// Sequence orders certificates by their issue. It is zero in a registry before version 3.
 	Sequence uint64 `json:"sequence,omitempty"`
 }
 
@@ -32,11 +32,15 @@ func (c Credential) getRevision() uint64 {
 	return 0
 }
 
+func (r *Registry) isNameRevoked(subject pki.Subject) bool {
+	return subject.IsClient() && r.RevokedNames[subject.Name]
+}
+
 // CheckCertificate decides whether a certificate that the cluster's authority has signed is valid. It must be
 // registered, or approved by an administrator that is: holding the authority's key is not enough.
 func (r *Registry) CheckCertificate(subject pki.Subject) error {
 	entry := r.Credentials[subject.Serial]
-	if entry.Revoked {
+	if entry.Revoked || entry.Sequence == 0 && r.isNameRevoked(subject) {
 		return fmt.Errorf("the certificate of %v is revoked", subject)
 	}
 	if entry.Equal(subject) {

@@ -32,6 +32,9 @@ type Registry struct {
 	Keys map[protocol.KeyID]Key `json:"keys,omitempty"`
 	// Credentials are indexed by serial.
 	Credentials map[string]Credential `json:"credentials,omitempty"`
+	// RevokedNames are the nodes and observers that were revoked by name. That covers each of their certificates without
+	// a Credential.Sequence, since an earlier release did not always register one.
+	RevokedNames map[string]bool `json:"revoked_names,omitempty"`
 	// Attachments are indexed by Attachment.GetID.
 	Attachments map[string]Attachment `json:"attachments,omitempty"`
 	// TrustRoots are indexed by chain ID.
@@ -100,7 +103,7 @@ func (c Cluster) ListEndpoints() []transport.Endpoint {
 func (r *Registry) NewChange() *Registry {
 	return &Registry{
 		Version: FormatVersion, Cluster: r.Cluster, Keys: map[protocol.KeyID]Key{}, Credentials: map[string]Credential{},
-		Attachments: map[string]Attachment{}, TrustRoots: map[string]TrustRoot{},
+		Attachments: map[string]Attachment{}, TrustRoots: map[string]TrustRoot{}, RevokedNames: map[string]bool{},
 		Marks:      map[protocol.KeyID]chain.Position{},
 		StockRoots: map[string]chainwatch.TrustRoot{}, ClaimFloors: map[protocol.KeyID]lease.ClaimFloor{},
 	}
@@ -126,6 +129,7 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 		mergeEntries(merged.Keys, r.Keys, other.Keys, func(key Key) uint64 { return key.Revision }),
 		mergeEntries(merged.Attachments, r.Attachments, other.Attachments, func(a Attachment) uint64 { return a.Revision }),
 		mergeEntries(merged.Credentials, r.Credentials, other.Credentials, Credential.getRevision),
+		mergeEntries(merged.RevokedNames, r.RevokedNames, other.RevokedNames, func(bool) uint64 { return 0 }),
 		mergeTrustRoots(merged.TrustRoots, r.TrustRoots, other.TrustRoots),
 		mergeMarks(merged.Marks, r.Marks, other.Marks),
 		mergeEntries(merged.StockRoots, r.StockRoots, other.StockRoots, chainwatch.TrustRoot.GetRank),
