@@ -139,7 +139,6 @@ func TestRunbookRecoversRemovedKey(t *testing.T) {
 	d.Export("KEYS", "validator")
 	d.runRunbook("Removing keys", 0)
 	d.start(operatorNodes...)
-	d.Run(`haltsafe signer restore removed.backup --home removed
-		haltsafe signer recover $KEYS --home removed --to "$NEW_ADMIN" --credentials "$NODES"`)
+	d.runRunbook("Removing keys", 1)
 	d.waitForPrecommit()
 }
