@@ -13,6 +13,6 @@ A signed age in the statement would be more exact, but older relays would drop t
 
 **Tests.** `TestCutOffStandbysConfirmNoHalt` (real processes),
 `TestNodesWithoutCurrentRecordConfirmNoHalt`, `TestOwnBoundNeedsRecentReadOfMajority`, `TestSignExpiredBoundAsUnknown`,
-`TestOnlyMajorityIsConnectedAndRenewsRecord`, `TestUnansweredReadDoesNotRenewRecord`.
+`TestOnlyMajorityRenewsRecord`, `TestUnansweredReadDoesNotRenewRecord`.
 
 **Cost.** In a true halt, nodes refuse latest-state queries and transactions unless a third of the power has a ready signer. One read of the signer per late block.

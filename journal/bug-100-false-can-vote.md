@@ -8,7 +8,9 @@
 
 **Fix.** `CanVote` needs a connected majority, and is false at the halt height. So that the others can still commit that height, the gate also counts running
 nodes that have committed it. For any other cause, after three silent rounds a proposer without a vote in the last two counts as absent, up to round 64.
+The first version asked the signer session for the majority. It has no view before `InitChain`, so a launch with an external application waited 30 s.
+It also listed these validators as `missing`; in a halt, status now counts every node that answers without a ready signer as reachable and `not_voting`.
 
-**Tests.** `TestOnlyMajorityIsConnectedAndRenewsRecord`, `TestNodeAtHaltHeightCannotVoteButLetsOthersCommitIt`, `TestVotePastConsecutiveProposersThatStoppedVoting`.
+**Tests.** `TestConnectedMajorityIsOfOneClusterAndNeedsNoSession`, `TestNodeAtHaltHeightCannotVoteButLetsOthersCommitIt`, `TestVotePastConsecutiveProposersThatStoppedVoting`.
 
 **Cost.** After three silent rounds, a small validator whose votes no bundle carried can lose its turn.

@@ -50,7 +50,7 @@ func (n *node) readCondition() core.Condition {
 	if n.signer != nil {
 		condition.IsSignerReady = n.signer.GetStatus().Ready
 		majority := n.signer.GetMajorityView()
-		condition.IsSignerConnected = majority.IsConnected
+		condition.IsSignerConnected = n.signer.HasConnectedMajority()
 		condition.Record = majority.Record
 		condition.RecordAge = majority.RecordAge
 	}

@@ -53,6 +53,10 @@ func (n *node) getStatus() rpc.Status {
 		return status
 	}
 	status.ReadySigners = n.driver.ListReadySigners(platform.ReadBootClock(), status.State.Validators)
+	if status.IsHalted && status.Reachable != nil { // These are reported as not voting, and not as missing.
+		status.Reachable = status.Reachable.Clone()
+		status.Reachable.Merge(n.driver.ListNodesWithoutSigner(platform.ReadBootClock(), status.State.Validators))
+	}
 	if progress := n.driver.GetConsensusStatus(); progress.Height == status.State.Height+1 {
 		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits

@@ -282,3 +282,13 @@ func (d *Driver) ListReadySigners(now time.Duration, validators *chain.Validator
 	}
 	return ready
 }
+
+// ListNodesWithoutSigner returns the members of validators whose nodes have lately answered, none with a ready signer.
+func (d *Driver) ListNodesWithoutSigner(now time.Duration, validators *chain.ValidatorSet) (answering chain.Bitmap) {
+	for index := range validators.Len() {
+		if now-d.statements.getSummary(validators.At(index).Address).lastSeenTime <= statementMargin {
+			answering.Set(index)
+		}
+	}
+	return answering.Without(d.ListReadySigners(now, validators))
+}

@@ -14,8 +14,6 @@ const unreadAge time.Duration = math.MaxInt64 / 4
 
 // MajorityView is what a node knows from a majority of its signer.
 type MajorityView struct {
-	// IsConnected is set while a majority of some cluster is connected, even if it is fenced.
-	IsConnected bool
 	// Record is the latest of Output.Record, which the node may not have received yet, or nil.
 	Record *protocol.Record
 	// RecordAge is the time since the start of the latest read that an unfenced majority has answered. Record covers
@@ -27,7 +25,6 @@ type MajorityView struct {
 func (s *Session) GetMajorityView(now time.Duration) MajorityView {
 	view := MajorityView{Record: s.reader.last, RecordAge: unreadAge}
 	for _, cluster := range s.context.Clusters {
-		view.IsConnected = view.IsConnected || cluster.IsReachable()
 		isMember := base.IsMemberOf(s.context.GetSequence(s.context.GetHeight()))
 		var ages []time.Duration
 		for _, endpoint := range cluster {

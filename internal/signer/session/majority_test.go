@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyMajorityIsConnectedAndRenewsRecord(t *testing.T) {
+func TestOnlyMajorityRenewsRecord(t *testing.T) {
 	network, first := startLiveNetwork(t, 3)
 	replicas := first.cluster.Replicas
 	for connectedCount := 3; connectedCount > 0; connectedCount-- {
@@ -17,7 +17,6 @@ func TestOnlyMajorityIsConnectedAndRenewsRecord(t *testing.T) {
 		first.enqueue(func() { first.RequestRecord(network.Now) })
 		network.settle()
 		view := first.GetMajorityView(network.Now)
-		require.Equal(t, connectedCount > 1, view.IsConnected)
 		require.Equal(t, connectedCount > 1, view.RecordAge == 0)
 	}
 }

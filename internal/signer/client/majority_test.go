@@ -1,0 +1,20 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+func TestConnectedMajorityIsOfOneClusterAndNeedsNoSession(t *testing.T) {
+	client := &Client{links: map[int]*link{}}
+	current := &dialer{credential: Credential{Replicas: make([]transport.Endpoint, 3)}}
+	for index, path := range []string{"source", "target", "source"} {
+		client.links[index] = &link{path: path, current: current}
+		require.False(t, client.HasConnectedMajority())
+		client.links[index].connection = &transport.Connection{}
+	}
+	require.True(t, client.HasConnectedMajority())
+}
