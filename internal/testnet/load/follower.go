@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
@@ -109,7 +110,7 @@ func (f *follower) readNextBlock(ctx context.Context) (succeeded []TransactionID
 			code, isFailed := codes[index]
 			if !isFailed {
 				record.Succeeded = append(record.Succeeded, TransactionID(hash))
-			} else if transaction.ClassifyCode(code).IsFinal() {
+			} else if class := transaction.ClassifyCode(code); class.IsFinal() || class == fastpath.ClassInvalid {
 				record.Failed = append(record.Failed, TransactionID(hash))
 			}
 		}

@@ -40,7 +40,7 @@ type Record struct {
 	// RecordBlock: when it was read. RecordCounts: when counting began. RecordSummary: when the load ended.
 	ObservedNs int64 `json:"observed_ns,omitempty"`
 
-	// RecordBlock. Failed leaves out the failures that are not final, such as a nonce gap.
+	// RecordBlock. Failed leaves out the valid transfers that came too early or twice.
 	BlockHash string          `json:"block_hash,omitempty"`
 	Succeeded []TransactionID `json:"succeeded,omitempty"`
 	Failed    []TransactionID `json:"failed,omitempty"`
