@@ -175,6 +175,9 @@ func (m *Mempool) insertAdmitted(transaction []byte, admission *fastpath.Admissi
 		transaction: transaction, account: m.getAccount(admission.Sender, admission.NextNonce),
 		nonce: admission.Nonce, cost: admission.Cost, feePerByte: computeFeePerByte(transaction, admission),
 	}
+	if from != sourceClient {
+		m.releaseGapBalance(added.account, admission)
+	}
 	if err := checkAccount(added.account, admission); err != nil {
 		return Result{Err: err}
 	}

@@ -127,7 +127,8 @@ func (m *Mempool) resolveOrphan(held *backup, result Result) {
 		m.recordDrop(hashTransaction(held.transaction), reason, detail)
 		m.backups.refusedBytes += getBackupBytes(held.transaction)
 	}
-	held.retryHeight = m.height + 1 + (m.height-held.addedHeight)/retryAgeDivisor
+	age := m.height - held.addedHeight
+	held.retryHeight = m.height + max(1, min(1+age/retryAgeDivisor, backupLifetimeBlocks-age))
 	if isFinal || m.backups.refusedBytes > maxRefusedBytes {
 		m.backups.removeBackup(held)
 	}
@@ -147,4 +148,34 @@ func (m *Mempool) describeRefusal(result Result) (reason DropReason, detail stri
 		return DropNonceUsed, detail, true
 	}
 	return DropInvalid, detail, class == fastpath.ClassInvalid
+}
+
+// releaseGapBalance drops the transactions behind the sender's nonce gap, if only their cost excludes the one that
+// fills it. Another node has accepted that one, and may have dropped these. It requires the mutex.
+func (m *Mempool) releaseGapBalance(owner *account, admission *fastpath.Admission) {
+	if admission.Nonce != owner.gapNonce || uint64(len(owner.byNonce)) == owner.gapNonce-owner.nextNonce {
+		return
+	}
+	cause := checkAccount(owner, admission)
+	if cause == nil {
+		return
+	}
+	var waiting []*entry
+	withoutWaiting := *owner
+	for nonce, pending := range owner.byNonce {
+		if nonce > admission.Nonce {
+			waiting = append(waiting, pending)
+			withoutWaiting.pendingCost -= pending.cost
+		}
+	}
+	if checkAccount(&withoutWaiting, admission) != nil {
+		return
+	}
+	for _, pending := range waiting {
+		if pending.isLocal {
+			m.resolveOrphan(m.moveToOrphans(pending), Result{Err: cause})
+		} else {
+			m.removeEntry(pending)
+		}
+	}
 }

@@ -176,3 +176,16 @@ func TestBackupOfDroppedTransactionDisplacesNoLaterOne(t *testing.T) {
 	disconnectOrigin(holder, 1)
 	waitForReap(t, holder, "1 0 90", "2 0 1 pending", "3 0 1 again..")
 }
+
+func TestTransactionBehindGapYieldsItsBalanceAtATakeover(t *testing.T) {
+	holder := startMempool(t, newOptions(&nonceApplication{}))
+	forwardToProposer(t, holder, 0, "1 5 90")
+	require.Eventually(t, func() bool { return len(holder.List(1)) == 1 }, p2ptest.Timeout, time.Millisecond)
+	sendBackup(t, holder, 1, "2 5 90")
+	disconnectOrigin(holder, 1)
+	waitForLocalCount(t, holder, 1)
+	sendBackup(t, holder, 1, "1 5 90", "1 0 90", "2 0 80")
+	disconnectOrigin(holder, 1)
+	waitForReap(t, holder, "1 0 90", "2 0 80")
+	waitForDrop(t, holder, "2 5 90")
+}
