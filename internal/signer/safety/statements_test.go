@@ -62,6 +62,7 @@ func TestStatementsAboutLostTargetLastThroughItsClaim(t *testing.T) {
 		if committed != "a claim without a handover" {
 			f.applyEvent(f.newHandover(claim, finalRetirement))
 			require.Equal(t, protocol.ProvenanceRestored, f.GetProvenance())
+			require.False(t, f.readRecord(1, protocol.AttesterRecord{}).IsLeaving, "it attests in the target's place")
 			require.False(t, f.describeLatest().Listed)
 			f.applyEvent(newConfirmation(thirdCluster, 1))
 			require.True(t, f.describeLatest().Listed)
