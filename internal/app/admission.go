@@ -53,6 +53,7 @@ var eventAttributes = map[string][]string{
 	"slash_unbonding":    {AttributeDelegator, AttributeValidator, AttributeAmount},
 	"slash":              {AttributeValidator, "burned"},
 	"jail":               {AttributeValidator, "missed_blocks"},
+	"state":              {"hash"},
 	"distribution":       {"block_reward", AttributeAmount, "forfeited"},
 }
 
