@@ -124,7 +124,7 @@ func (n *network) startWithWrongPin() {
 
 // startRotation rotates the last validator to a key that has no node yet.
 func (n *network) startRotation() {
-	n.getCustomerBalance() // A restarted node refuses queries at first.
+	n.readFunds(0) // A restarted node refuses queries at first.
 	key := parsePublicKey(n.t, n.Run("haltsafe key generate next --home signer3/admin --chain-id upgrade-1"))
 	n.Export("NEXT_KEY", key.String())
 	n.Run(`haltsafe tx rotate-key $VALIDATOR3 $NEXT_KEY --key-file owner.json --node $RPC \
