@@ -10,7 +10,7 @@
 
 **Test.** `TestBackupOfDroppedTransactionDisplacesNoLaterOne`, and `TestFullPoolsSurviveACrashInAHalt` through the binary.
 
-**Rejected.** Reporting drops to the holder. That message can be lost with the node.
+**Rejected.** Relying on a report of drops to the holder. That message can be lost with the node.
 
 That order alone was not enough, as the test through the binary showed in some runs. The holder can already have the dropped
 transaction in its pool, as a proposer. A transaction behind a nonce gap now yields its balance to one from another node that fills

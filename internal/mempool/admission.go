@@ -124,6 +124,7 @@ func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from so
 		}
 		results[indexes[offset]] = m.insertAdmitted(unchecked[offset], &admission, from)
 	}
+	m.releaseBackups()
 	return results
 }
 

@@ -46,7 +46,9 @@ type backupStore struct {
 	origins map[p2p.ID]*originBackups
 	// refusedBytes is the part of bytes that has a retryHeight.
 	bytes, refusedBytes int
-	lastSequence        uint64
+	// hasNewOrphans is set if the file may lack an orphan.
+	hasNewOrphans bool
+	lastSequence  uint64
 }
 
 var orphanOrigin p2p.ID
@@ -107,6 +109,7 @@ func (m *Mempool) storeBackups(from p2p.ID, transactions [][]byte, nextHeight in
 
 // insertBackup renews the backup if from has one already.
 func (s *backupStore) insertBackup(from p2p.ID, added backup) *backup {
+	s.hasNewOrphans = s.hasNewOrphans || from == orphanOrigin
 	s.lastSequence++
 	added.origin, added.sequence = s.getOrigin(from), cmp.Or(added.sequence, s.lastSequence)
 	if held := s.findBackup(added.origin, added.transaction); held != nil {
@@ -151,6 +154,16 @@ func (s *backupStore) removeCommitted(committed [][]byte, isStillValid func([]by
 			for _, held := range slices.Clone(copies) {
 				s.removeBackup(held)
 			}
+		}
+	}
+}
+
+func (m *Mempool) removeReleased(from p2p.ID, transactions [][]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, transaction := range transactions {
+		if held := m.backups.findBackup(m.backups.origins[from], transaction); held != nil {
+			m.backups.removeBackup(held)
 		}
 	}
 }

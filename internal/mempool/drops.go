@@ -8,6 +8,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const maxRememberedDrops = 100_000
@@ -40,6 +42,8 @@ type Drop struct {
 type dropLog struct {
 	recentDrops                *simplelru.LRU[chain.Hash, Drop]
 	dropCounts, unloggedCounts map[DropReason]uint64
+	// unreleased holds the dropped entries whose holders have not been told.
+	unreleased []*entry
 }
 
 func newDropLog() dropLog {
@@ -59,6 +63,7 @@ func (m *Mempool) recordDrop(hash chain.Hash, reason DropReason, detail string) 
 func (m *Mempool) dropEntry(dropped *entry, reason DropReason, detail string) {
 	if dropped.isLocal {
 		m.recordDrop(dropped.hash, reason, detail)
+		m.unreleased = append(m.unreleased, dropped)
 	}
 	m.removeEntry(dropped)
 }
@@ -74,6 +79,23 @@ func (m *Mempool) dropWithSuccessors(dropped *entry, reason DropReason, detail s
 	for nonce, successor := range owner.byNonce {
 		if nonce > dropped.nonce {
 			m.dropEntry(successor, DropNonceGap, successorDetail)
+		}
+	}
+}
+
+// releaseBackups frees the holders' space. It sends under the mutex, so that the backup of a transaction that is
+// accepted again follows the release. A backup whose release is lost expires.
+func (m *Mempool) releaseBackups() {
+	byHolder := map[p2p.ID][][]byte{}
+	for _, dropped := range m.unreleased {
+		if dropped.hasBackup() && m.findEntry(dropped.transaction) == nil {
+			byHolder[dropped.holder.id] = append(byHolder[dropped.holder.id], dropped.transaction)
+		}
+	}
+	m.unreleased = nil
+	for holder, transactions := range byHolder {
+		for batch := range splitBatches(transactions, maxBatchBytes) {
+			m.host.Send(holder, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{IsRelease: true, Transactions: batch}))
 		}
 	}
 }

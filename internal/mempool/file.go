@@ -162,6 +162,22 @@ func (m *Mempool) saveUnreplicated() error {
 	return err
 }
 
+// saveOrphans reports whether it had to write. No other node holds an orphan that has not entered the pool.
+func (m *Mempool) saveOrphans() bool {
+	m.fileMutex.Lock()
+	defer m.fileMutex.Unlock()
+	m.mutex.Lock()
+	mustWrite := m.backups.hasNewOrphans && m.backups.getOrigin(orphanOrigin).bytes > 0
+	m.backups.hasNewOrphans = false
+	m.mutex.Unlock()
+	if mustWrite {
+		if err := m.rewriteFile(); err != nil {
+			m.options.Logger.Warn("pending transactions have no backup", "error", err)
+		}
+	}
+	return mustWrite
+}
+
 func (m *Mempool) compactFile(ctx context.Context) {
 	for waitForSignal(ctx, m.compactionSignal) {
 		m.fileMutex.Lock()

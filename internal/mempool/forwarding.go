@@ -269,6 +269,9 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	case batch.BackupReply != nil:
 		m.replication.handleReply(from, batch.BackupReply)
 		return nil
+	case batch.IsRelease:
+		m.removeReleased(from, batch.Transactions)
+		return nil
 	case batch.BackupId != 0:
 		m.handleBackupRequest(from, &batch)
 	}

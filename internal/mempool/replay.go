@@ -123,7 +123,8 @@ func (m *Mempool) searchStoredBlocks(transaction []byte, height int64) error {
 	case err == nil || isDamage && damage.LastHeight < height-maxDamageAgeBlocks:
 		return nil
 	}
-	return fmt.Errorf("%w; retry later or use another node: %w", ErrMissingBlocks, err)
+	return fmt.Errorf("%w; retry later, use another node or, if no peer has those blocks, lower "+
+		"storage.retain_blocks to that of the peers: %w", ErrMissingBlocks, err)
 }
 
 // checkSkippedBlocks removes the orphans that blocks up to skippedHeight hold, and raises the checkedHeight of the

@@ -45,7 +45,8 @@ func (m *Mempool) listDueOrphans() (due []orphan, height, skippedHeight int64) {
 
 func (m *Mempool) adoptInBackground(ctx context.Context) {
 	for waitForSignal(ctx, m.orphanSignal) {
-		if m.adoptOrphans(ctx) {
+		isPostponed := m.adoptOrphans(ctx)
+		if m.saveOrphans() || isPostponed {
 			platform.Sleep(ctx, takeoverInterval)
 			sendSignal(m.orphanSignal)
 		}

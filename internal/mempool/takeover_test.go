@@ -189,3 +189,28 @@ func TestTransactionBehindGapYieldsItsBalanceAtATakeover(t *testing.T) {
 	waitForReap(t, holder, "1 0 90", "2 0 80")
 	waitForDrop(t, holder, "2 5 90")
 }
+
+func TestPostponedTakeoverSurvivesACrash(t *testing.T) {
+	options := newOptions(&nonceApplication{})
+	options.Path = filepath.Join(t.TempDir(), "mempool")
+	isolated := options
+	isolated.IsCurrent = func() bool { return false }
+	holder := startMempool(t, isolated)
+	require.True(t, holder.storeBackups(p2p.ID{1}, toBytes("1 0 0"), 0))
+	disconnectOrigin(holder, 1)
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(options.Path)
+		return err == nil
+	}, p2ptest.Timeout, time.Millisecond)
+	waitForReap(t, startMempool(t, options), "1 0 0")
+}
+
+func TestEvictionReleasesTheBackup(t *testing.T) {
+	mempools, _ := startMempools(t, 2, func(_ int, options *Options) { options.MaxTransactions = 1 })
+	for fee := range 50 {
+		submitAll(t, mempools[0], newTransaction(fee, 0, fee, 20))
+		waitForBackup(t, mempools[0], newTransaction(fee, 0, fee, 20))
+	}
+	// A repair that overlaps an eviction may leave a backup to expire.
+	require.Less(t, mempools[1].countBackups(), 25)
+}

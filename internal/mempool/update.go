@@ -74,6 +74,7 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	m.dropInvalid()
 	m.compactEntries()
 	m.logDrops()
+	m.releaseBackups()
 	m.recordBlock(blockBytes, localBytes, m.maxBlockBytes)
 	m.estimateCongestion()
 	m.replication.isCutOff.Store(false)

@@ -7,6 +7,7 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmtversion "github.com/cometbft/cometbft/version"
 
+	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
@@ -56,9 +57,23 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 }
 
 func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
-	result := s.backend.Mempool.CheckTransaction(call, params.Transaction)
+	var result mempool.Result
+	s.runCheck(call, func() { result = s.backend.Mempool.CheckTransaction(call, params.Transaction) })
 	if result.Err != nil {
 		return nil, result.Err
 	}
 	return &coretypes.ResultCheckTx{ResponseCheckTx: *result.Response}, s.waitForAppliedBlocks(call)
+}
+
+// runCheck holds no worker for an external application, whose check waits for the recheck of the whole pool.
+func (s *Server) runCheck(call *jsonrpc.Call, check func()) {
+	if s.blocks.interpreter != nil {
+		check()
+		return
+	}
+	// It fails only once the client is gone.
+	_ = call.WaitInOrder(func() error {
+		check()
+		return nil
+	})
 }

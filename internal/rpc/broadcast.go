@@ -57,7 +57,8 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempo
 	if err := s.checkCaughtUp(); err != nil {
 		return nil, err
 	}
-	results := s.backend.Mempool.SubmitBatch(call, transactions)
+	var results []mempool.Result
+	s.runCheck(call, func() { results = s.backend.Mempool.SubmitBatch(call, transactions) })
 	var pending [][]byte
 	for index, result := range results {
 		if result.IsPending() {

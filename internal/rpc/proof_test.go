@@ -188,3 +188,42 @@ func TestHeightShownDuringCatchUpSurvivesPowerLoss(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, recovered.Height())
 }
+
+// blockedMempool is that of an external application during a long recheck.
+type blockedMempool struct {
+	Mempool
+	entered chan struct{}
+}
+
+func (m blockedMempool) CheckTransaction(ctx context.Context, _ []byte) mempool.Result {
+	m.entered <- struct{}{}
+	<-ctx.Done()
+	return mempool.Result{Err: ctx.Err()}
+}
+
+func (m blockedMempool) SubmitBatch(ctx context.Context, _ [][]byte) []mempool.Result {
+	return []mempool.Result{m.CheckTransaction(ctx, nil)}
+}
+
+func TestWaitForRecheckHoldsNoWorker(t *testing.T) {
+	node := startTestNode(t, 1)
+	blocked := blockedMempool{node.mempool, make(chan struct{})}
+	node.server.backend.Mempool, node.server.blocks.interpreter = blocked, nil
+	for index := range 2 * DefaultConfig().getTransportLimits().WorkerCount {
+		failed := make(chan error, 1)
+		go func() {
+			var err error
+			if index%2 == 0 {
+				_, err = node.comet.CheckTx(t.Context(), []byte("a"))
+			} else {
+				_, err = node.comet.BroadcastTxSync(t.Context(), []byte("a"))
+			}
+			failed <- err
+		}()
+		select {
+		case <-blocked.entered:
+		case err := <-failed:
+			t.Fatalf("request %d ended: %v", index, err)
+		}
+	}
+}

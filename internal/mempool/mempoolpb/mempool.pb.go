@@ -33,7 +33,9 @@ type Batch struct {
 	// The receiver of a backup forwards it to the next proposers.
 	MustForward bool `protobuf:"varint,5,opt,name=must_forward,json=mustForward,proto3" json:"must_forward,omitempty"`
 	// For an application without nonces: no block below this height holds the transactions. Zero if it is unknown.
-	NextHeight    int64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	NextHeight int64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	// The sender has dropped the transactions, and needs their backups no longer.
+	IsRelease     bool `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *Batch) GetNextHeight() int64 {
 		return x.NextHeight
 	}
 	return 0
+}
+
+func (x *Batch) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
 }
 
 // SavedBatch is a record of the file of pending transactions.
@@ -228,7 +237,7 @@ var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xf2\x01\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\x91\x02\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
@@ -236,7 +245,9 @@ const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\fbackup_reply\x18\x04 \x01(\v2\x1d.haltsafe.mempool.BackupReplyR\vbackupReply\x12!\n" +
 	"\fmust_forward\x18\x05 \x01(\bR\vmustForward\x12\x1f\n" +
 	"\vnext_height\x18\x06 \x01(\x03R\n" +
-	"nextHeight\"b\n" +
+	"nextHeight\x12\x1d\n" +
+	"\n" +
+	"is_release\x18\a \x01(\bR\tisRelease\"b\n" +
 	"\n" +
 	"SavedBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +

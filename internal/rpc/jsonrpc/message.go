@@ -82,10 +82,15 @@ type Call struct {
 // Wait runs the blocking function wait without occupying a worker or delaying the connection's
 // later messages, and returns its error.
 func (c *Call) Wait(wait func() error) error {
-	c.releaseWorker()
 	if c.startNextMessage != nil {
 		c.startNextMessage()
 	}
+	return c.WaitInOrder(wait)
+}
+
+// WaitInOrder is Wait for a step that the connection's later messages must not overtake.
+func (c *Call) WaitInOrder(wait func() error) error {
+	c.releaseWorker()
 	waitErr := wait()
 	// The request is already admitted and may have had effects, so no queue timeout applies.
 	err := c.server.workers.Acquire(c, 1)
