@@ -32,6 +32,23 @@ var expectedFailures = map[string]expectedFailure{
 	"restored_power.py":  {symptom: `no block within 30 s with 70% online; the chain resumed with 100%`},
 	"moved_replica.py":   {symptom: `no block within 30 s with 100% online; the chain resumed after confirm-moved`},
 	"block_in_flight.py": {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
+
+	"former_passphrase.py":               {symptom: `the former passphrase signed with the later key`},
+	"renamed_home.py":                    {symptom: `the record is intact`},
+	"repeated_nonce.py":                  {symptom: `the repetition of a paid transfer has the status failed`},
+	"replayed_results.py":                {symptom: `block_results refuses [1-6] of`},
+	"rotation_at_bare_quorum.py":         {symptom: `the chain halted until the fourth validator returned`},
+	"silent_replica.py":                  {symptom: `with a and w running, the key missed heights`, isRace: true},
+	"slash_of_later_stake.py":            {symptom: `the unbonding is 4750000 after the slash`},
+	"replay_after_pruning.py":            {symptom: `the transaction executed at 2 heights`},
+	"unused_homes.py":                    {symptom: `the command exited with 0; .* has the change: False`},
+	"single_holder_events.py":            {symptom: `the repaired block has the event 'forged'`},
+	"application_ahead_behind_sentry.py": {symptom: `no block within 45 s with 100% online`, isRace: true},
+	"isolated_empty_nodes.py":            {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
+	"lost_source_and_target.py":          {symptom: `the chain stays halted after signer recover`},
+	"stock_expired_lease.py":             {symptom: `the chain did not resume after block \d+ within 75 s`},
+	"stock_old_cluster.py":               {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
+	"wrong_pin.py":                       {symptom: `no block within 30 s of the corrected pin; the record is restored`},
 }
 
 func TestKnownIssuesShow(t *testing.T) {
@@ -41,6 +58,12 @@ func TestKnownIssuesShow(t *testing.T) {
 	require.NoError(t, err)
 	require.FileExists(t, cometBFT, "run test/stock/install.sh")
 	require.NoError(t, os.Symlink(cometBFT, filepath.Join(binDirectory, "cometbft")))
+	for _, release := range []string{"229d78f", "2c8fdea"} {
+		output, err := exec.Command("bash", "-euo", "pipefail", "-c",
+			`git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -trimpath -o "$2/$0" ./cmd/haltsafe`,
+			release, t.TempDir(), binDirectory).CombinedOutput()
+		require.NoError(t, err, "build %s: %s", release, output)
+	}
 
 	for script, expected := range expectedFailures {
 		t.Run(strings.TrimSuffix(script, ".py"), func(t *testing.T) {

@@ -1,11 +1,19 @@
 """Starts a Haltsafe chain with several signer clusters from the documented commands, as separate processes."""
 
 import gzip
+import re
 
 from harness.process import *
 
-HALTSAFE = BIN_DIRECTORY / "haltsafe"
+FIRST_RELEASE = "229d78f"
 GROUP_IDS = itertools.count(20000)
+HALTSAFE = BIN_DIRECTORY / "haltsafe"
+
+
+def select_binary(name):
+    """Make later commands and starts use a release's commit hash, or "haltsafe" for this tree."""
+    global HALTSAFE
+    HALTSAFE = BIN_DIRECTORY / name
 
 
 def run_haltsafe(*arguments, check=True):
@@ -21,6 +29,10 @@ def start_haltsafe(log_name, *arguments, prefix=(), group=None):
                                    stdin=subprocess.DEVNULL, group=group)
     started_processes.append(process)
     return process
+
+
+def create_account(name):
+    return json.loads(run_haltsafe("tx", "keygen", "--key-file", f"{name}.json", "--unencrypted", "--json").stdout)["address"]
 
 
 class Service:
@@ -75,7 +87,9 @@ class Cluster:
         self.replicas = [Replica(f"{name}/{letter}", next(PORTS)) for letter in "abw"[:replica_count]]
         flags = [f"--{'witness' if replica.home[-1] == 'w' else 'replica'}={replica.home[-1]}=127.0.0.1:{replica.port}"
                  for replica in self.replicas]
-        run_haltsafe("signer", "init", "--dir", name, "--name", name, "--operator", operator or name, *flags)
+        if HALTSAFE.name != FIRST_RELEASE:
+            flags.append(f"--operator={operator or name}")
+        run_haltsafe("signer", "init", "--dir", name, "--name", name, *flags)
         start_services(self.replicas)
         self.run_admin("signer", "status", "--wait", "30s")
         self.public_keys = {}
@@ -107,11 +121,24 @@ class Node(Service):
             cluster.run_admin("signer", "credential", "issue", home, "--key", key_name, "--node-home", home)
         self.address = run_haltsafe("node", "address", "--home", home).stdout.strip()
 
+    def set_config(self, **settings):
+        path = Path(self.home, "config/node.toml")
+        for name, value in settings.items():
+            text, match_count = re.subn(rf"(?m)^\s*{name} = .*$", f"{name} = {json.dumps(value)}", path.read_text())
+            if match_count != 1:
+                raise RuntimeError(f"{path} has {match_count} keys named {name}, expected 1")
+            path.write_text(text)
+
     def start(self, *flags):
         self.process = start_haltsafe(self.name, "node", "start", "--home", self.home, *flags, group=self.group_id)
 
     def query_rpc(self, path):
         return json.load(OPENER.open(f"http://{self.rpc}/{path}", timeout=1))["result"]
+
+    def call_rpc(self, method, **parameters):
+        """Return the whole JSON-RPC response."""
+        body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}).encode()
+        return json.load(OPENER.open(f"http://{self.rpc}/", body, timeout=15))
 
     def get_height(self):
         try:
@@ -130,7 +157,7 @@ class Network:
     def __init__(self, clusters, powers, standby_keys=(), parameters=None, application_parameters=None):
         self.clusters, self.nodes = clusters, {}
         self.public_keys = {name: key for cluster in clusters for name, key in cluster.public_keys.items()}
-        self.owner = json.loads(run_haltsafe("tx", "keygen", "--key-file", "owner.json", "--unencrypted", "--json").stdout)["address"]
+        self.owner = create_account("owner")
         run_haltsafe("genesis", "create", "genesis.json", "--chain-id", CHAIN_ID, "--account", f"{self.owner}=1000000000000000",
                      *(f"--validator={name}:{self.public_keys[name]}:{power}:{self.owner}" for name, power in powers.items()))
         genesis = json.loads(Path("genesis.json").read_text())
@@ -138,7 +165,7 @@ class Network:
         genesis["app_state"].setdefault("params", {}).update(application_parameters or {})
         Path("genesis.json").write_text(json.dumps(genesis))
         for cluster in clusters:
-            if cluster.public_keys:
+            if cluster.public_keys and HALTSAFE.name != FIRST_RELEASE:
                 cluster.run_admin("signer", "pin", "--genesis", "genesis.json")
             for key_name in cluster.public_keys:
                 self.add_node(key_name, cluster, key_name)
@@ -193,8 +220,12 @@ class Network:
         wait_until(update_missing, timeout_s, 0.4)
         return missing
 
-    def send_transaction(self, *arguments, check=True):
-        return run_haltsafe("tx", *arguments, "--key-file", "owner.json", "--node", self.get_highest_node().rpc, check=check)
+    def send_transaction(self, *arguments, account_name="owner", check=True):
+        flags = ["--key-file", f"{account_name}.json", "--node", self.get_highest_node().rpc, "--json"]
+        return json.loads(run_haltsafe("tx", *arguments, *flags, check=check).stdout)
+
+    def query_state(self, *arguments):
+        return json.loads(run_haltsafe("query", *arguments, "--node", self.get_highest_node().rpc, "--json").stdout)
 
     def get_address(self, key_name):
         return compute_address(self.public_keys[key_name])

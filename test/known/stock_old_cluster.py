@@ -1,0 +1,29 @@
+"""After `signer recover` of a CometBFT key, the old replicas return while the new one is down, take its node, and sign.
+
+CONTROL=1 runs `signer status` with the old admin home first.
+"""
+from harness.stock import *
+
+
+def check_old_cluster():
+    old, new, other, node = Cluster("old", "a"), Cluster("new", "a"), Node("other"), Node("node")
+    public_key = old.generate_key()
+    write_genesis([other, node], {other.file_key: 999, public_key: 1})
+    old.attach_node(node)
+    other.start(uses_signer=False)
+    node.start(other)
+    require_within(lambda: other.is_key_signing(public_key), 60, "the first signatures")
+    old.get_status()
+    old.kill_replicas("a")
+    old.run_admin("signer", "recover", "--to", "new/admin", "--timeout", "240s")
+    new.kill_replicas("a")
+    recovery_height = other.get_height()
+    start_process("old-a", "haltsafe", "signer", "start", "--home", "old/a")
+    if IS_CONTROL:
+        require_within(lambda: old.get_status()["replicas"][0]["reachable"], 30, "the old replica")
+    other.wait_for_blocks(40)
+    old_mark = int(old.get_status()["keys"][0]["mark"]["height"])
+    return old_mark <= recovery_height, f"recovered at height {recovery_height}; the old cluster has signed height {old_mark}"
+
+
+run_check(check_old_cluster, 400)
