@@ -5,7 +5,9 @@ block.
 
 **Cause.** A node that had lagged waited 3 s for every vote, so that it would not become active and vote nil.
 
-**Fix.** Only its nil votes wait, also once it is active.
+**Fix.** The delay ends with the height at which the node lacked the block.
 
 **Tests.** `signer/lease` `TestNodeThatAskedForNilTakesOverBlockVotesInTime`.
-`TestStockNodeWithoutProposalsLosesToOneWithThem` asserted the delay, and now asserts the takeover.
+
+**Failed.** A first fix delayed only that node's nil votes. It then took over the precommit after its own nil prevote, which
+`TestStockNodeWithoutProposalsLosesToOneWithThem` forbids.

@@ -146,7 +146,21 @@ func restoreBehindNodeWithLastVote(n *network) {
 	n.Run("cp -a cluster backup")
 	n.waitForSignatures("the backup is stale", keys...)
 	n.nodes[1].kill()
+	// With a precommit of the first node, the second may have committed a block that the first lacks.
+	for n.hasUndecidedPrecommit(n.nodes[0]) {
+		n.startNode(n.nodes[1])
+		n.waitForSignatures("the chain continues", keys...)
+		n.nodes[1].kill()
+	}
 	n.loseLogsOfLastVote(keys, "rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r")
+}
+
+func (n *network) hasUndecidedPrecommit(node *node) bool {
+	height := n.getHeight()
+	return slices.ContainsFunc(n.readOwnMessages(node), func(message consensusproto.Message) bool {
+		vote := message.GetVote().GetVote()
+		return vote.GetHeight() > height && vote.GetType() == cmtproto.PrecommitType
+	})
 }
 
 // rollBackWithinHalt leaves logs that look intact, and that no commit contradicts.

@@ -92,6 +92,7 @@ func retireRecoveredCluster(n *mockNetwork) {
 	const secondScript = "haltsafe signer recover --home cluster/admin --to third/admin --prepare"
 	n.requireFailure(secondScript, "name the keys")
 	n.Run(secondScript + " validator")
+	require.NotContains(n.t, n.Run("cat cluster/admin/config/registry.json"), `"removed"`, "the attachments stay")
 	n.startReplicas(replicaNames...)
 	n.waitForReplicas("cluster")
 	n.requireRetired("cluster")

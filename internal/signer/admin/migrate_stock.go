@@ -59,6 +59,8 @@ func recordRecovery(lost *Admin, target *registry.Registry, keys []registry.Key)
 	if len(next.Keys) == 0 || next.Cluster.ID == destination {
 		return nil
 	}
+	// A second recovery needs the attachments.
+	clear(next.Attachments)
 	return lost.mergeChange(next)
 }
 

@@ -71,7 +71,7 @@ func (a *Arbiter) NoteSplit(first, second uint64) { a.activeNode = min(first, se
 // NoteRepeat compares what node requested with the message that the slot already holds.
 func (a *Arbiter) NoteRepeat(node uint64, requested, held chain.Message) {
 	switch {
-	case requested.Block.IsNil() && !held.Block.IsNil() && a.activeNode != 0 && a.activeNode != node:
+	case requested.Block.IsNil() && !held.Block.IsNil():
 		a.laggingNode = node
 		a.laggingHeight = held.Height
 	case !requested.Block.IsNil() && held.Block.IsNil():
@@ -90,12 +90,9 @@ func (a *Arbiter) promoteNode(promotion Promotion) {
 func (a *Arbiter) GetTakeoverTime(node uint64, message chain.Message, arrival time.Duration) time.Duration {
 	delay := VoteTakeoverDelay
 	switch {
-	case message.Block.IsNil() && a.laggingHeight > 0 && node == a.laggingNode && message.Height-Length <= a.laggingHeight:
-		// Also while it is the active node, since another may again have the block.
-		delay = NilTakeoverDelay
 	case a.activeNode == 0 || a.activeNode == node:
 		return arrival
-	case message.Block.IsNil():
+	case message.Block.IsNil() || node == a.laggingNode && message.Height == a.laggingHeight:
 		delay = NilTakeoverDelay
 	case message.Step == chain.StepProposal:
 		delay = proposalTakeoverDelay

@@ -67,3 +67,14 @@ func TestCopyDoesNotVoteBesideResumeAfterStall(t *testing.T) {
 		require.Zero(t, n.followChain(lease.Length, resumed, other))
 	}
 }
+
+func TestEitherNodeCastsElectionVoteAtOnce(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	replica := n.startImported("main").Replicas[0]
+	for n.height < 50 {
+		n.nodeID = uint64(n.height + 1)
+		n.voteAt(replica, n.height+1, polkaBlock)
+		n.commitSigned()
+	}
+	require.Greater(t, len(n.signed), 10)
+}

@@ -220,7 +220,9 @@ type Decision struct {
 	Verdict Verdict
 	// Message is the one to sign, with the tag in its timestamp.
 	Message chain.Message
-	Reason  string
+	// IsElectionVote means that Message is the same for every node, so that the Arbiter need not choose one.
+	IsElectionVote bool
+	Reason         string
 }
 
 // DecideRequest applies the lease to message. The replica must be in an epoch.
@@ -239,7 +241,7 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 	}
 	claim, isAllowed := h.terms.decideClaim(h.getTagEpoch(), message)
 	if isAllowed && h.replica.ClaimFloor.allows(message.Height) {
-		return Decision{Verdict: VerdictSign, Message: claim}
+		return Decision{Verdict: VerdictSign, Message: claim, IsElectionVote: message.Height%periodLength != 0}
 	}
 	verdict := VerdictHold
 	var cause string

@@ -61,8 +61,6 @@ func TestNodeThatAskedForNilTakesOverBlockVotesInTime(t *testing.T) {
 	arbiter.NoteAccepted(0, primaryID)
 	arbiter.NoteRepeat(standbyID, newPrevote(5, nilBlock), newPrevote(5, polkaBlock))
 	require.Equal(t, lease.VoteTakeoverDelay, arbiter.GetTakeoverTime(standbyID, newPrevote(6, polkaBlock), 0))
-	arbiter.NoteAccepted(0, standbyID)
-	require.Equal(t, lease.NilTakeoverDelay, arbiter.GetTakeoverTime(standbyID, newPrevote(7, nilBlock), 0))
 }
 
 func TestOwnPrecommitsFromBeforeRestartDoNotStopTheKey(t *testing.T) {

@@ -52,7 +52,7 @@ func (r stockPolicy) admitRequest(request *request) bool {
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
 	case decision.Verdict != lease.VerdictSign:
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: decision.Reason})
-	case r.now < request.getTakeoverTime():
+	case r.now < request.getTakeoverTime() && !decision.IsElectionVote:
 		r.deferRequest(request)
 	default:
 		request.Message = decision.Message

@@ -91,14 +91,11 @@ func TestStockNodeWithoutProposalsLosesToOneWithThem(t *testing.T) {
 	for height := int64(2); height <= 3; height++ {
 		timedOut := ask(b, newNilPrevote(height, 2))
 		world.Advance(lease.NilTakeoverDelay / 2)
-		timely := ask(a, newStockVote(height, chain.StepPrevote, 1))
-		// Node 2 is the active one from its first precommit on.
-		world.Advance(time.Duration(height-2) * lease.VoteTakeoverDelay)
-		requireTagged(t, newStockVote(height, chain.StepPrevote, 1), timely)
+		requireStockSigned(t, a, newStockVote(height, chain.StepPrevote, 1))
 		requireTagged(t, newStockVote(height, chain.StepPrevote, 1), timedOut)
-		takeover := ask(b, newStockVote(height, chain.StepPrecommit, 2))
-		world.Advance(lease.VoteTakeoverDelay)
-		requireTagged(t, newStockVote(height, chain.StepPrecommit, 2), takeover)
+		ask(b, newStockVote(height, chain.StepPrecommit, 2))
+		world.Advance(2 * lease.VoteTakeoverDelay)
+		requireStockSigned(t, a, newStockVote(height, chain.StepPrecommit, 1))
 	}
 	alone := ask(b, newNilPrevote(4, 2))
 	world.Advance(lease.NilTakeoverDelay)

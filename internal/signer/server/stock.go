@@ -94,7 +94,7 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 	for _, id := range slices.Sorted(maps.Keys(contents.Attachments)) {
 		entry := contents.Attachments[id]
 		key, found := contents.Keys[entry.Key]
-		if !found || key.Removed || entry.Removed {
+		if !found || key.Removed || entry.Removed || key.Export != nil && key.Export.Delivered {
 			continue
 		}
 		if entry.Replica == contents.Cluster.Members[s.index].Name {
