@@ -46,9 +46,7 @@ type backupStore struct {
 	origins map[p2p.ID]*originBackups
 	// refusedBytes is the part of bytes that has a retryHeight.
 	bytes, refusedBytes int
-	// hasNewOrphans is set if the file may lack an orphan.
-	hasNewOrphans bool
-	lastSequence  uint64
+	lastSequence        uint64
 }
 
 var orphanOrigin p2p.ID
@@ -109,7 +107,6 @@ func (m *Mempool) storeBackups(from p2p.ID, transactions [][]byte, nextHeight in
 
 // insertBackup renews the backup if from has one already.
 func (s *backupStore) insertBackup(from p2p.ID, added backup) *backup {
-	s.hasNewOrphans = s.hasNewOrphans || from == orphanOrigin
 	s.lastSequence++
 	added.origin, added.sequence = s.getOrigin(from), cmp.Or(added.sequence, s.lastSequence)
 	if held := s.findBackup(added.origin, added.transaction); held != nil {
@@ -192,6 +189,7 @@ func (m *Mempool) markOrphaned(from p2p.ID) {
 	for _, held := range m.backups.getOrigin(from).backups {
 		if held.transaction != nil {
 			m.backups.insertBackup(orphanOrigin, *held)
+			m.requestSave()
 			m.backups.removeBackup(held)
 		}
 	}

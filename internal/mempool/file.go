@@ -11,10 +11,13 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -32,6 +35,7 @@ type pendingFile struct {
 	fileMutex sync.Mutex
 	// isAppendable is set while the file exists and ends with a whole record.
 	hasRecords, isAppendable bool
+	isSaveRequested          atomic.Bool
 	compactionSignal         chan struct{}
 }
 
@@ -162,30 +166,24 @@ func (m *Mempool) saveUnreplicated() error {
 	return err
 }
 
-// saveOrphans reports whether it had to write. No other node holds an orphan that has not entered the pool.
-func (m *Mempool) saveOrphans() bool {
-	m.fileMutex.Lock()
-	defer m.fileMutex.Unlock()
-	m.mutex.Lock()
-	mustWrite := m.backups.hasNewOrphans && m.backups.getOrigin(orphanOrigin).bytes > 0
-	m.backups.hasNewOrphans = false
-	m.mutex.Unlock()
-	if mustWrite {
-		if err := m.rewriteFile(); err != nil {
-			m.options.Logger.Warn("pending transactions have no backup", "error", err)
-		}
-	}
-	return mustWrite
+// requestSave follows the loss of another node's copy. A takeover or a repair can take seconds, or wait for the end
+// of an outage, and a crash of this node meanwhile would lose the last copy.
+func (m *Mempool) requestSave() {
+	m.isSaveRequested.Store(true)
+	sendSignal(m.compactionSignal)
 }
 
+// compactFile also serves requestSave. It writes for at most half of the time.
 func (m *Mempool) compactFile(ctx context.Context) {
 	for waitForSignal(ctx, m.compactionSignal) {
 		m.fileMutex.Lock()
-		if m.hasRecords {
+		startTime := time.Now()
+		if m.isSaveRequested.Swap(false) || m.hasRecords {
 			if err := m.rewriteFile(); err != nil {
-				m.options.Logger.Warn("cannot compact the file of pending transactions", "error", err)
+				m.options.Logger.Warn("cannot write the file of pending transactions", "error", err)
 			}
 		}
 		m.fileMutex.Unlock()
+		platform.Sleep(ctx, time.Since(startTime))
 	}
 }

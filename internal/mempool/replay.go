@@ -105,6 +105,7 @@ func (m *Mempool) suspendPending(skippedHeight int64) {
 
 func (m *Mempool) moveToOrphans(moved *entry) *backup {
 	m.removeEntry(moved)
+	m.requestSave()
 	// A takeover that is still in progress removes its own orphan.
 	if previous := m.backups.findBackup(m.backups.getOrigin(orphanOrigin), moved.transaction); previous != nil {
 		m.backups.removeBackup(previous)

@@ -302,6 +302,7 @@ func (m *Mempool) handlePeerChange(peer p2p.Peer, isConnected bool) {
 	}
 	if holder := m.replication.holders[peer.ID]; holder != nil {
 		holder.isClosed.Store(true)
+		m.requestSave()
 		delete(m.replication.holders, peer.ID)
 		sendSignal(m.replication.repairSignal)
 	}

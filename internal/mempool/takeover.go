@@ -45,8 +45,7 @@ func (m *Mempool) listDueOrphans() (due []orphan, height, skippedHeight int64) {
 
 func (m *Mempool) adoptInBackground(ctx context.Context) {
 	for waitForSignal(ctx, m.orphanSignal) {
-		isPostponed := m.adoptOrphans(ctx)
-		if m.saveOrphans() || isPostponed {
+		if m.adoptOrphans(ctx) {
 			platform.Sleep(ctx, takeoverInterval)
 			sendSignal(m.orphanSignal)
 		}

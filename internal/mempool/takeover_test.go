@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -213,4 +215,28 @@ func TestEvictionReleasesTheBackup(t *testing.T) {
 	}
 	// A repair that overlaps an eviction may leave a backup to expire.
 	require.Less(t, mempools[1].countBackups(), 25)
+}
+
+// The repair, which can pause for seconds, does not run here.
+func TestLastCopyIsSavedWithoutWaitingForARepair(t *testing.T) {
+	for _, isOrigin := range []bool{false, true} {
+		survivor := newIdleMempool(t, &nonceApplication{})
+		survivor.options.Path = filepath.Join(t.TempDir(), "mempool")
+		p2ptest.RunInBackground(t, func(ctx context.Context) error {
+			survivor.compactFile(ctx)
+			return nil
+		})
+		if isOrigin {
+			survivor.admitTransactions(t.Context(), toBytes("1 0 0"), sourceClient, 0)
+			survivor.replication.holders[p2p.ID{1}] = &holderConnection{id: p2p.ID{1}}
+			survivor.markReplicated(toBytes("1 0 0"), survivor.replication.getConnection(p2p.ID{1}))
+		} else {
+			sendBackup(t, survivor, 1, "1 0 0")
+		}
+		disconnectOrigin(survivor, 1)
+		require.Eventually(t, func() bool {
+			content, _ := os.ReadFile(survivor.options.Path)
+			return bytes.Contains(content, []byte("1 0 0"))
+		}, p2ptest.Timeout, time.Millisecond)
+	}
 }

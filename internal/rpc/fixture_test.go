@@ -84,12 +84,14 @@ func newTestChain(t testing.TB, validatorCount int) *chaintest.Chain {
 }
 
 func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *testNode {
-	return startNodeOfChain(t, newTestChain(t, validatorCount), edits...)
+	return startNodeOfChain(t, newTestChain(t, validatorCount), vfs.NewMem(), edits...)
 }
 
-func startNodeOfChain(t testing.TB, testChain *chaintest.Chain, edits ...func(*Config)) *testNode {
+func startNodeOfChain(
+	t testing.TB, testChain *chaintest.Chain, fileSystem *vfs.MemFS, edits ...func(*Config),
+) *testNode {
 	t.Helper()
-	logger, fileSystem := slog.New(slog.DiscardHandler), vfs.NewCrashableMem()
+	logger := slog.New(slog.DiscardHandler)
 	node := &testNode{t: t, Chain: testChain, fileSystem: fileSystem}
 	application, err := app.Open(app.Options{FS: fileSystem, Directory: "app", Logger: logger})
 	require.NoError(t, err)

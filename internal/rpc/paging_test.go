@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
@@ -76,7 +77,7 @@ func TestLongValidatorListIsPaged(t *testing.T) {
 	var err error
 	testChain.Genesis.AppState, err = json.Marshal(appState)
 	require.NoError(t, err)
-	node := startNodeOfChain(t, testChain)
+	node := startNodeOfChain(t, testChain, vfs.NewMem())
 	node.commitEmptyBlocks(1)
 	unpaged, err := node.comet.ABCIQuery(t.Context(), app.QueryValidators, nil)
 	require.NoError(t, err)

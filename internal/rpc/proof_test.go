@@ -57,7 +57,7 @@ func TestTransactionOfAnotherChainIsUnknown(t *testing.T) {
 func TestResultThatLeavesNonceUnusedIsNoFailure(t *testing.T) {
 	testChain := newTestChain(t, 1)
 	testChain.Genesis.RulesVersion = chain.RulesV1
-	node := startNodeOfChain(t, testChain)
+	node := startNodeOfChain(t, testChain, vfs.NewMem())
 	node.editStatus(func(status *Status) { status.IsHalted = true })
 	validator := client.Address(node.Genesis.Validators[0].PublicKey.Address())
 	inactive := signForChain(chaintest.ChainID, client.NewSetOwner(validator, client.Address{1}))
@@ -179,7 +179,7 @@ func TestNoMethodShowsBlockBeforeApplicationCommitsIt(t *testing.T) {
 }
 
 func TestHeightShownDuringCatchUpSurvivesPowerLoss(t *testing.T) {
-	node := startTestNode(t, 1)
+	node := startNodeOfChain(t, newTestChain(t, 1), vfs.NewCrashableMem())
 	node.isCatchingUp = true
 	node.commitEmptyBlocks(3)
 	_, err := node.client.GetCompactBlock(t.Context(), 3, true)
