@@ -13,4 +13,5 @@ and halts extend nothing, so the time to resume is unchanged. Publishing before 
 **Tests.** `TestHalveTransactionsAfterEachTimedOutRound`, `TestExtendTimeoutForLateProposalsUntilHalt`, `TestSilentProposersDoNotExtendTimeout`.
 
 **Cost.** Each height starts over, so a slow application loses several rounds per block. If even a block of one transaction takes its proposer over 6 s,
-the round ends before a proposal exists, and each validator learns the duration only in its own turn.
+the round ends before a proposal exists, and each validator learns the duration only in its own turn. With four validators and 7 s, the block
+committed after 21 s; a large set would need most of a rotation.
