@@ -18,5 +18,5 @@ keep every block from a node.
 
 **Still open.** On four cores that other tests shared, the unchanged scenario passed three runs of five. The longest gaps were 19.2, 30.1, 32.5, 23.8
 and 15.6 s. Chunks still arrive for up to 25 s after a node falls behind, probably from the senders' socket buffers, and catch-up leaves the link partly idle for
-seconds after peers fail. Learning the lag from the heights of discarded chunks gave no gain (32.0, 28.3, 32.2, 26.4 and 32.5 s in its first five runs), and was dropped.
+seconds after peers fail. Learning the lag from the heights of discarded chunks gave no gain (32.0, 28.3, 32.2, 26.4, 32.5 and 32.8 s), and was dropped.
 Not tried: a limit on the chunks that a sender has in flight to one subscriber.
