@@ -16,6 +16,6 @@
 A live chain settles the first three with a claim. A halted one cannot commit it.
 
 **What the argument does not cover:** A stock precommit whose extension was not stored, and a trust root that is more than 64 headers
-away. In both the missing information exists, or existed, so they are ordinary bugs.
+away. In both the missing information exists, or existed, so they are ordinary bugs. The second is fixed.
 
 **Test:** `test/known/moved_replica.py` shows the first case. Without the move, the restarted replica resumes by itself.

@@ -230,11 +230,6 @@ class Network:
     def get_address(self, key_name):
         return compute_address(self.public_keys[key_name])
 
-    def print_statuses(self):
-        for cluster in self.clusters:
-            print(f"--- signer status of {cluster.name}\n{cluster.get_status_text()}", flush=True)
-        print(f"--- node status\n{self.get_highest_node().get_status_text()}", flush=True)
-
 
 def set_partitions(pairs):
     """Drop all packets between the two services of each pair, and restore every other link. Call it once before any start."""

@@ -35,19 +35,18 @@ def run_program(program, *arguments, check=True):
 class Cluster:
     """A signer cluster. The replica named w is a witness."""
 
-    def __init__(self, name="main", replica_names="abw", start=True):
-        self.name, self.replica_names, self.replicas = name, replica_names, {}
+    def __init__(self, name="main", replica_names="abw", binary="haltsafe"):
+        self.name, self.replica_names, self.binary, self.replicas = name, replica_names, binary, {}
         self.addresses = {replica: f"127.0.0.1:{next(PORTS)}" for replica in replica_names}
         self.metrics_addresses = {replica: f"127.0.0.1:{next(PORTS)}" for replica in replica_names}
         flags = [f"--{'witness' if replica == 'w' else 'replica'}={replica}={address}" for replica, address in self.addresses.items()]
-        run_program("haltsafe", "signer", "init", "--dir", name, "--name", name, *flags)
-        if start:
-            self.start_replicas(replica_names)
+        run_program(self.binary, "signer", "init", "--dir", name, "--name", name, *flags)
+        self.start_replicas(replica_names)
 
     def start_replicas(self, replica_names):
         for replica in replica_names:
             self.replicas[replica] = start_process(
-                f"{self.name}-{replica}", "haltsafe", "signer", "start", "--home", f"{self.name}/{replica}",
+                f"{self.name}-{replica}", self.binary, "signer", "start", "--home", f"{self.name}/{replica}",
                 "--listen", self.addresses[replica], "--metrics-listen", self.metrics_addresses[replica])
 
         def are_reachable():
@@ -59,7 +58,7 @@ class Cluster:
         kill_processes(*(self.replicas[replica] for replica in replica_names))
 
     def run_admin(self, *arguments, check=True):
-        return run_program("haltsafe", *arguments, "--home", f"{self.name}/admin", check=check)
+        return run_program(self.binary, *arguments, "--home", f"{self.name}/admin", check=check)
 
     def get_status(self):
         return json.loads(self.run_admin("signer", "status", "--json", check=False).stdout)
@@ -69,13 +68,6 @@ class Cluster:
 
     def generate_key(self, name="validator", chain_id=CHAIN_ID):
         return json.loads(self.run_admin("key", "generate", name, "--chain-id", chain_id, "--stock", "--json").stdout)["keys"][0]["pub_key"]
-
-    def import_key(self, key_file, *history_flags, name="validator", chain_id=CHAIN_ID, key_format="cometbft", check=True):
-        return self.run_admin("key", "import", name, "--chain-id", chain_id, "--stock", "--format", key_format,
-                              "--key-file", key_file, *history_flags, check=check)
-
-    def export_key(self, key_file, state_file, name="validator", key_format="cometbft", check=True):
-        return self.run_admin("key", "export", name, "--format", key_format, "--key-file", key_file, "--state-file", state_file, check=check)
 
     def attach_node(self, node, replica="a", *flags, name="validator"):
         self.run_admin("signer", "attach", "--key", name, "--replica", replica, "--privval", node.signer_address, "--rpc", node.url, *flags)
@@ -138,15 +130,9 @@ class Node:
         height = self.get_height()
         return height > commit_count and all(self.has_precommit(public_key, height - 1 - offset) for offset in range(commit_count))
 
-    def list_missed_heights(self, public_key, first_height, last_height):
-        return [height for height in range(first_height, last_height + 1) if not self.has_precommit(public_key, height)]
-
     def wait_for_blocks(self, block_count, timeout_s=60):
         expected_height = max(self.get_height(), 0) + block_count
         require_within(lambda: self.get_height() >= expected_height, timeout_s, f"height {expected_height} at {self.home}", 0.05)
-
-    def set_validator_power(self, public_key, power):
-        self.query_rpc("broadcast_tx_sync?tx=0x" + f"val=ed25519!{public_key}!{power}".encode().hex())
 
     def list_round_votes(self, public_key):
         """Return the votes of public_key in consensus_state, including those that a replica sent to the peer port."""
@@ -154,10 +140,6 @@ class Node:
         return [{"slot": (int(height), int(round_number), PREVOTE if step == "Prevote" else PRECOMMIT), "timestamp": "",
                  "block": block.lower() if int(block, 16) else "nil", "signature": signature.lower()}
                 for height, round_number, step, block, signature in re.findall(pattern, json.dumps(self.query_rpc("consensus_state")))]
-
-    def list_evidence(self, first_height):
-        blocks = (self.query_rpc(f"block?height={height}")["block"] for height in range(first_height, self.get_height() + 1))
-        return [(block["header"]["height"], item) for block in blocks for item in block["evidence"]["evidence"]]
 
 
 def write_genesis(nodes, powers, chain_id=CHAIN_ID, initial_height=1, edit_genesis=None):
