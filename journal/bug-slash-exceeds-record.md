@@ -14,6 +14,9 @@ that the cursor has not reached is slashed as it leaves, and such an unbonding i
 A limit on the records of one validator was rejected: several offenders fit one block, and anybody could fill an honest
 validator's quota.
 
+A model that wrote none of the code found that an export then dropped the rest of a pending slash. It now completes it
+(`TestExportCompletesAPendingSlash`).
+
 **Test:** `TestLargeSlashHasBoundedResultsAndMissesNoStake`.
 
 **Cost:** A slash of a million records takes 20 blocks, and can delay payouts by as many.

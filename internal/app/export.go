@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
@@ -37,6 +38,7 @@ func (a *Application) ExportGenesis(genesis *chain.Genesis, options ExportOption
 	}
 	state := a.state
 	a.appHash = nil
+	state.continueSlashes(math.MaxInt)
 	if err := state.applyExportOptions(options); err != nil {
 		return err
 	}

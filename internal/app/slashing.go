@@ -60,7 +60,11 @@ func (s *state) slashOffenders(misbehaviors []abcitypes.Misbehavior) {
 		s.offenseHeights.Put(address, misbehavior.Height)
 		s.pendingSlashes.Put(key, slash)
 	}
-	for budget := maxSlashedRecords; budget > 0 && s.pendingSlashes.Len() > 0; {
+	s.continueSlashes(maxSlashedRecords)
+}
+
+func (s *state) continueSlashes(budget int) {
+	for budget > 0 && s.pendingSlashes.Len() > 0 {
 		for key, slash := range s.pendingSlashes.Select(nil) {
 			budget = s.continueSlash(key, slash, budget)
 			break // It may have been removed.

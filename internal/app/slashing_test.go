@@ -7,9 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-func TestLargeSlashHasBoundedResultsAndMissesNoStake(t *testing.T) {
+// startLargeSlash returns a chain whose next block has the evidence, and the amount that the slash must burn.
+func startLargeSlash(t *testing.T) (*testChain, uint64) {
 	t.Parallel()
 	const recordCount, stake = 60_000, 100
 	network := startChain(t, vfs.NewMem(), newTestGenesis())
@@ -24,12 +26,24 @@ func TestLargeSlashHasBoundedResultsAndMissesNoStake(t *testing.T) {
 	network.state.validators.Put(getAddress(0), offender)
 	network.finalizeBlocks(2)
 	network.addEvidence(0, -2)
+	return network, (2*recordCount*stake + 1000) / 20
+}
+
+func TestExportCompletesAPendingSlash(t *testing.T) {
+	network, expectedBurned := startLargeSlash(t)
+	network.finalizeBlock()
+	require.NoError(t, network.ExportGenesis(&chain.Genesis{}, ExportOptions{AppHash: network.appHash}))
+	require.Equal(t, expectedBurned, network.state.Burned)
+}
+
+func TestLargeSlashHasBoundedResultsAndMissesNoStake(t *testing.T) {
+	network, expectedBurned := startLargeSlash(t)
 	// The owner's address is above all others, so its first undelegation precedes the slash of its delegation.
 	for range 3 {
 		events := finalizeWithEvents(t, network, network.sign(0, newOperation(transaction.KindUndelegate, 0, 200)))
 		require.Less(t, len(events), 100_100)
 	}
 	requireInvariants(t, network.state)
-	require.EqualValues(t, (2*recordCount*stake+1000)/20, network.state.Burned)
+	require.Equal(t, expectedBurned, network.state.Burned)
 	require.EqualValues(t, 190+200+200, network.state.sums.unbonding)
 }
