@@ -15,12 +15,12 @@ import (
 // A reader, or a restart after a power loss, sees either the old or the new content. A file that root replaces in
 // its owner's directory keeps that owner.
 func WriteFile(path string, content []byte, mode os.FileMode) error {
-	return publishFile(path, content, mode, os.Rename)
+	return publishFile(path, content, mode, false, os.Rename)
 }
 
 // CreateFile is WriteFile for a new file. Of concurrent calls for one path, all but one fail with fs.ErrExist.
 func CreateFile(path string, content []byte, mode os.FileMode) error {
-	return publishFile(path, content, mode, func(temporaryPath, path string) error {
+	return publishFile(path, content, mode, false, func(temporaryPath, path string) error {
 		if err := os.Link(temporaryPath, path); err != nil {
 			return err
 		}
@@ -28,7 +28,9 @@ func CreateFile(path string, content []byte, mode os.FileMode) error {
 	})
 }
 
-func publishFile(path string, content []byte, mode os.FileMode, move func(temporaryPath, path string) error) error {
+func publishFile(
+	path string, content []byte, mode os.FileMode, inheritsOwner bool, move func(temporaryPath, path string) error,
+) error {
 	directory := filepath.Dir(path)
 	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
@@ -38,7 +40,7 @@ func publishFile(path string, content []byte, mode os.FileMode, move func(tempor
 		return err
 	}
 	_, err = temporary.Write(content)
-	if existing, statErr := os.Stat(path); statErr == nil && isOwnedWithDirectory(existing, directory) {
+	if existing, statErr := os.Stat(path); inheritsOwner || statErr == nil && isOwnedWithDirectory(existing, directory) {
 		err = errors.Join(err, SetDirectoryOwner(temporary))
 	}
 	if err = errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err == nil {

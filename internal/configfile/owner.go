@@ -6,6 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 func getOwner(info fs.FileInfo) (userID, groupID int) {
@@ -21,6 +25,21 @@ func isOwnedWithDirectory(file fs.FileInfo, directory string) bool {
 	fileOwner, _ := getOwner(file)
 	directoryOwner, _ := getOwner(parent)
 	return fileOwner == directoryOwner
+}
+
+// createServiceDirectory applies SetDirectoryOwner only if path does not exist yet.
+func createServiceDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.CreateDirectory(vfs.Default, path); err != nil {
+		return err
+	}
+	directory, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(SetDirectoryOwner(directory), directory.Close())
 }
 
 // SetDirectoryOwner gives a file that root has created to the owner of its directory. Otherwise a command under sudo

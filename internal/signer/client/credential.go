@@ -97,5 +97,5 @@ func (c Credential) Write(path string) error {
 
 // Install writes the credential into a node's home. A running node uses it within a second.
 func (c Credential) Install(nodeHome string) error {
-	return c.Write(CredentialPath(nodeHome, c.Cluster))
+	return configfile.WriteServiceTOML(CredentialPath(nodeHome, c.Cluster), c, 0o600)
 }
