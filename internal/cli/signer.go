@@ -39,15 +39,7 @@ func newSignerCommand() *cobra.Command {
 
 // formatCommandLine leaves out the user information of URLs, because observers read the journal.
 func formatCommandLine(arguments []string) string {
-	redacted := make([]string, len(arguments))
-	for index, argument := range arguments {
-		if flag, value, found := strings.Cut(argument, "="); found && strings.HasPrefix(flag, "-") {
-			redacted[index] = flag + "=" + registry.RedactURL(value)
-		} else {
-			redacted[index] = registry.RedactURL(argument)
-		}
-	}
-	return strings.Join(redacted, " ")
+	return strings.Join(registry.RedactArguments(arguments), " ")
 }
 
 // newSignerOptions asks for the passphrase at most once: twice over if confirm is set.

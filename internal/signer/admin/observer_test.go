@@ -54,3 +54,14 @@ func TestObserverReadsNoRPCPassword(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, string(stored), password)
 }
+
+func TestObserverReadsNoRPCPasswordInUnredactedJournalEntry(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	observer := c.createObserver("on-call")
+	c.admin.options.Invocation.CommandLine = "signer attach --rpc user:secret@node:1 --reference-rpc=user:secret@other:2"
+	require.NoError(t, c.admin.sendCommands(t.Context(), nil, noKeys).joinErrors())
+	response, err := observer.callReplica(t.Context(), 0, control.Request{Journal: &journal.Query{Limit: 100}})
+	require.NoError(t, err)
+	require.Contains(t, string(protocol.EncodeJSON(response)), "signer attach --rpc node:1 --reference-rpc=other:2")
+}

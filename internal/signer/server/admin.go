@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
@@ -73,6 +75,12 @@ func (s *server) handleRequest(
 	if err == nil && request.Journal != nil {
 		s.flushJournalWithTimeout()
 		response.Journal, err = s.journal.SearchEntries(ctx, *request.Journal)
+		for index, entry := range response.Journal {
+			// An earlier release stored the password of a URL without a scheme.
+			if entry.Kind == journal.KindCommand {
+				response.Journal[index].Detail = strings.Join(registry.RedactArguments(strings.Split(entry.Detail, " ")), " ")
+			}
+		}
 	}
 	return err
 }
