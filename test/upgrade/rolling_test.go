@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 func TestClusterIsAdministeredDuringRollingUpgrade(t *testing.T) {
@@ -30,4 +32,31 @@ func TestClusterIsAdministeredDuringRollingUpgrade(t *testing.T) {
 		user.Run(wait)
 	}
 	user.Run("haltsafe key generate next --home main/admin --chain-id stock-1 --stock")
+}
+
+func TestReleasedReplicaLearnsRevocationFromUpgradedPeer(t *testing.T) {
+	user := newShell(t, secondRelease)
+	initializeCluster(user, "main", user.GetHost(0))
+	user.Run(`haltsafe key generate hub --home main/admin --chain-id native-1
+		haltsafe signer credential issue node --key hub --node-home node --home main/admin`)
+	installUpgrade(t, user)
+	for _, name := range []string{"w", "a"} {
+		user.Start(name, "haltsafe signer start --home main/"+name)
+	}
+	user.Run("haltsafe signer credential revoke node --stop-signing --home main/admin")
+	installRelease(t, user, secondRelease)
+	user.Start("b", "haltsafe signer start --home main/b")
+	shell.WaitUntil(t, "replica b stores the revocation", func() bool {
+		return user.Run(`jq 'any(.credentials[]; .name == "node" and .revoked)' main/b/config/registry.json`) == "true"
+	})
+}
+
+func TestExportFromReleasedReplicasIsRefusedWhileKeySigns(t *testing.T) {
+	n, _ := startStockNetwork(t, secondRelease)
+	installUpgrade(t, n.Shell)
+	_, err := n.Try("haltsafe key export hub --home main/admin --format haltsafe --key-file key.json " +
+		"--state-file state.json")
+	require.ErrorContains(t, err, "runs an earlier release")
+	require.NoFileExists(t, n.Join("key.json"))
+	n.waitForPrecommit("the key signs after the refusal")
 }

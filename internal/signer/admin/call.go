@@ -168,6 +168,9 @@ func (a *Admin) sendRequest(
 		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
 			return fmt.Errorf("decode response: %w", err)
 		}
+		if response.Status != nil {
+			response.Status.ProtocolVersion = connection.Version
+		}
 		if err := handleResponse(response); err != nil {
 			connection.Close(err)
 		}

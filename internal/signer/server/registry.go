@@ -115,11 +115,14 @@ func (s *server) mergeUpdate(update home.Update) error {
 	s.closeInvalidConnections()
 	err = errors.Join(err, s.applyRegistry())
 	cluster := s.home.GetRegistry().Cluster
-	encodedRegistry, encodedCluster := s.encodeRegistry(), protocol.EncodeJSON(cluster)
+	encodedRegistries, encodedCluster := map[int][]byte{}, protocol.EncodeJSON(cluster)
+	for version := transport.Signing.MinVersion; version <= transport.Signing.MaxVersion; version++ {
+		encodedRegistries[version] = s.encodeRegistry(version)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, link := range slices.Concat(s.peers[:]...) {
-		link.connection.Send(transport.KindRegistry, encodedRegistry)
+		link.connection.Send(transport.KindRegistry, encodedRegistries[link.connection.Version])
 	}
 	for connection := range s.connections {
 		if connection.Remote.Role == pki.RoleNode && cluster.Revision != previous.Revision {
@@ -130,13 +133,24 @@ func (s *server) mergeUpdate(update home.Update) error {
 }
 
 // encodeRegistry returns an update that holds no private key, and asks for the missing ones.
-func (s *server) encodeRegistry() []byte {
+func (s *server) encodeRegistry(protocolVersion int) []byte {
 	update, err := s.home.NewUpdate(nil)
 	if err != nil {
 		s.Logger.Error("cannot relay the administrator's registry", "error", err)
 	}
 	if slices.ContainsFunc(update.Registry.Cluster.Members, func(member registry.Member) bool { return member.Witness }) {
 		update = s.home.SignUpdate(update)
+	}
+	return s.encodeUpdate(update, protocolVersion)
+}
+
+// encodeUpdate uses the registry format that a peer with protocolVersion of transport.Signing accepts.
+func (s *server) encodeUpdate(update home.Update, protocolVersion int) []byte {
+	if protocolVersion < transport.Signing.MaxVersion {
+		update.Registry = update.Registry.ConvertToVersion2()
+		if s.home.HoldsKeys() {
+			update.Signed = nil // The peer would store this copy, and then fail to decode it.
+		}
 	}
 	return protocol.EncodeJSON(update)
 }
@@ -191,7 +205,7 @@ func (s *server) handlePeerUpdate(ctx context.Context, connection *transport.Con
 	}
 	reply, err := s.home.NewUpdate(update.MissingKeys)
 	if len(reply.Seeds) > 0 {
-		connection.Send(transport.KindRegistry, protocol.EncodeJSON(reply))
+		connection.Send(transport.KindRegistry, s.encodeUpdate(reply, connection.Version))
 	}
 	return err
 }

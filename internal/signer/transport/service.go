@@ -19,8 +19,8 @@ type Service struct {
 }
 
 var (
-	// Signing carries the frames of nodes, and those between replicas.
-	Signing = Service{Name: "haltsafe-signer", MinVersion: 2, MaxVersion: 2}
+	// Signing carries the frames of nodes, and those between replicas. Version 3 differs only in the registry format.
+	Signing = Service{Name: "haltsafe-signer", MinVersion: 2, MaxVersion: 3}
 	// Administration carries one request of package control, and its response.
 	Administration = Service{Name: "haltsafe-admin", MinVersion: 2, MaxVersion: 3}
 )
