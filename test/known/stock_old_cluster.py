@@ -8,11 +8,7 @@ from harness.stock import *
 def check_old_cluster():
     old, new, other, node = Cluster("old", "a"), Cluster("new", "a"), Node("other"), Node("node")
     public_key = old.generate_key()
-    write_genesis([other, node], {other.file_key: 999, public_key: 1})
-    old.attach_node(node)
-    other.start(uses_signer=False)
-    node.start(other)
-    require_within(lambda: other.is_key_signing(public_key), 60, "the first signatures")
+    start_chain(old, public_key, other, node)
     old.get_status()
     old.kill_replicas("a")
     old.run_admin("signer", "recover", "--to", "new/admin", "--timeout", "240s")

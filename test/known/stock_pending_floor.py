@@ -8,11 +8,7 @@ def check_upgrade():
     if not IS_CONTROL:
         cluster.kill_replicas("a")
         cluster.start_replicas("a")
-    write_genesis([other, node], {other.file_key: 999, public_key: 1})
-    cluster.attach_node(node)
-    other.start(uses_signer=False)
-    node.start(other)
-    require_within(lambda: other.is_key_signing(public_key), 90, "the first signatures")
+    start_chain(cluster, public_key, other, node)
     other.wait_for_blocks(12)
     cluster.kill_replicas("a")
     cluster.binary = "haltsafe"

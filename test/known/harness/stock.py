@@ -152,6 +152,15 @@ def write_genesis(nodes, powers, chain_id=CHAIN_ID, initial_height=1, edit_genes
         Path(node.home, "config/genesis.json").write_text(json.dumps(genesis))
 
 
+def start_chain(cluster, public_key, other, node):
+    """Start a chain that does not need public_key, and wait until node signs with it."""
+    write_genesis([other, node], {other.file_key: 999, public_key: 1})
+    cluster.attach_node(node)
+    other.start(uses_signer=False)
+    node.start(other)
+    require_within(lambda: other.is_key_signing(public_key), 90, "the first signatures")
+
+
 def read_varint(stream):
     value = 0
     for shift in range(0, 70, 7):
