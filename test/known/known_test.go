@@ -43,7 +43,7 @@ var expectedFailures = map[string]expectedFailure{
 	"new_majority_validator.py":          {symptom: `the chain halted until the last 0.9% returned`, isRace: true},
 	"replace_forgets_pending_claim.py":   {symptom: `the restored source has a halt proof: True`, isRace: true},
 	"recovery_after_offline_pin.py":      {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
-	"stock_copy_of_earlier_release.py":   {symptom: `slots signed twice: .*'nil'`, isRace: true},
+	"stock_copy_of_earlier_release.py":   {symptom: `votes with two timestamps: `, isRace: true},
 	"export_after_truncation.py":         {symptom: `the export omits the transfer`},
 	"migration_blocks_handover.py":       {symptom: `halted for 45 s .* repeated its command: True`, isRace: true},
 	"recovery_to_source.py":              {symptom: `the chain stays halted; .* third cluster resumes it: True`},

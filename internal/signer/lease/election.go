@@ -107,6 +107,10 @@ func (e Epoch) countVotes(votes []ElectionCommit, firstHeight, height int64) (co
 		if _, part := getPair(height); part == 1 && index+1 < len(votes) && votes[index+1].Height == height-1 {
 			continue
 		}
+		// Every copy may cast the first vote after a gap.
+		if !hasRecentVote(selectCommits(votes, height-2), height) {
+			continue
+		}
 		if !e.isVotingHeight(height) {
 			return count, hasGap
 		}
@@ -115,14 +119,33 @@ func (e Epoch) countVotes(votes []ElectionCommit, firstHeight, height int64) (co
 	return count, true
 }
 
-// isNilHeight decides from commits that every voter knows. A vote has the kind of the one before it, or the other
-// kind once two pairs have passed without a vote.
-func isNilHeight(votes []ElectionCommit, height int64) bool {
-	if len(votes) > 0 && height-votes[0].Height <= Length+1 {
-		return votes[0].IsNil != (height-votes[0].Height > periodLength+2)
+// hasRecentVote reports whether one of votes is in the Length commits that decide a precommit at height.
+func hasRecentVote(votes []ElectionCommit, height int64) bool {
+	return len(votes) > 0 && votes[0].Height > 0 && height-votes[0].Height <= Length+1
+}
+
+// allowsKind reports whether a precommit without a lease at height may be for nil (isNil) or for a block. It decides
+// from votes, which every copy knows, so that not even two copies that tie sign a double vote.
+//
+// A copy on release 2c8fdea holds no election. It claims at each even height after Length commits without any
+// precommit of the key, and may then sign either kind at the next height.
+func (t Terms) allowsKind(votes []ElectionCommit, height int64, isNil bool) bool {
+	switch {
+	case height%2 != 0 && !hasRecentVote(selectCommits(votes, height-3), height):
+		return false
+	case !hasRecentVote(votes, height):
+		if !isNilIndex(height / 2) {
+			return !isNil
+		}
+		// That release's first claim of an absence is for a block at any height.
+		firstHeight := height - Length - 3
+		return isNil && t.Absent.First <= firstHeight && !hasRecentVote(votes, height-2)
+	case height%(2*periodLength) == periodLength && isNilIndex(height/(2*periodLength)+1):
+		// Some claims have the other kind, because a rotation of proposers can make a node late at every claim height.
+		return isNil != votes[0].IsNil
 	}
-	index, _ := getPair(height)
-	return isNilIndex(index)
+	// A precommit has the kind of the last vote, or the other kind once two pairs have passed without a vote.
+	return isNil == (votes[0].IsNil != (height-votes[0].Height > periodLength+2))
 }
 
 // isNilIndex reserves one of at most 6 indexes for a node that gets blocks too late to precommit them. The sequence has
@@ -142,16 +165,14 @@ func (t Terms) decideClaim(epoch Epoch, message chain.Message) (chain.Message, b
 	if height <= election.StalledHeight+2 {
 		return message, false
 	}
+	isExpectedKind := t.allowsKind(votes, height, message.Block.IsNil())
 	voteCount, isCandidate := epoch.countVotes(votes, t.Absent.First, height)
 	if height%periodLength == 0 {
 		isIncumbent := t.TaggedHeight > 0 && height <= t.TaggedHeight+incumbencyLength
-		// Even two copies that tie then sign no double vote.
-		isExpectedKind := message.Block.IsNil() == isNilIndex(height/periodLength)
 		return epoch.stampMessage(message), isExpectedKind && (isIncumbent || voteCount >= electionVoteCount)
 	}
-	isExpectedKind := message.Block.IsNil() == isNilHeight(votes, height)
 	message.Block.Time = commits[0].getVoteTimestamp()
-	return message, isExpectedKind && isCandidate && epoch.isVotingHeight(height)
+	return message, isExpectedKind && isCandidate && (epoch.isVotingHeight(height) || !hasRecentVote(votes, height))
 }
 
 // isStall reports whether duration at one block is over twice the longest interval between the blocks of commits.
