@@ -85,18 +85,48 @@ func (d *deployment) handOverToNext() {
 	})
 }
 
+const migrateOutsider = "haltsafe key migrate --home outside/admin --to outside-next/admin --credentials nodes"
+
 func TestRestoredSourceStaysFencedAfterAttesterHasMigrated(t *testing.T) {
 	d := launchWithImportedKey(t, minorPower)
-	d.startCluster("next", "a")
 	d.startCluster("outside-next", "a")
+	d.requireFencedSourceAfter("outside", func() { d.Run(migrateOutsider) })
+}
+
+func TestRestoredSourceStaysFencedAfterAttesterHasReplacedReplicas(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("outside-next", "a", "b", "w")
+	d.Run(migrateOutsider)
+	d.requireFencedSourceAfter("outside-next", func() {
+		for _, name := range []string{"outside-next/a", "outside-next/b", "outside-next/w"} {
+			d.waitForAllMembers("outside-next")
+			d.replaceReplica(name, false)
+			d.start(name)
+		}
+		d.waitForAllMembers("outside-next")
+	})
+}
+
+func (d *deployment) waitForAllMembers(cluster string) {
+	d.waitForReplicas(cluster)
+	shell.WaitUntil(d.t, "no replica is fenced", func() bool {
+		key := d.getStatus(cluster).Keys[0]
+		return key.CanSign && len(key.Fences) == 0
+	})
+}
+
+// requireFencedSourceAfter leaves a handover's claim pending, calls changeAttester on the live chain, and then restores
+// the handover's source in a halt.
+func (d *deployment) requireFencedSourceAfter(attesterCluster string, changeAttester func()) {
+	d.startCluster("next", "a")
 	stopOutsider := d.haltChain()
 	d.handOverToNext()
 	// No running node holds the claim, so it does not commit.
 	d.stop("primary", "main/a")
 	stopOutsider()
 	d.start("outsider")
-	d.waitForHeight(d.getStatus("outside").Keys[0].HighWaterMark.Height + 2)
-	d.Run("haltsafe key migrate --home outside/admin --to outside-next/admin --credentials nodes")
+	d.waitForHeight(d.getStatus(attesterCluster).Keys[0].HighWaterMark.Height + 2)
+	changeAttester()
 	d.haltChain()
 
 	d.Run("rm -r main/a/data nodes/primary/config/signers/next.toml")

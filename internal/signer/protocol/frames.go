@@ -275,10 +275,18 @@ type PeerVote struct {
 	Lock    Lock
 }
 
+// ChainPendingClaims are the migration claims that a replica has stored as an attester of the chain with GenesisHash.
+type ChainPendingClaims struct {
+	GenesisHash chain.Hash     `json:"genesis_hash"`
+	Claims      []PendingClaim `json:"claims"`
+}
+
 // PeerControl holds the rare messages between replicas.
 type PeerControl struct {
 	Member     chain.ClaimMember `json:"member"`
 	TrustRoots []ChainTrustRoot  `json:"trust_roots,omitempty"`
+	// PendingClaims go to a peer on each new link and each confirmation, by chain ID.
+	PendingClaims map[string]ChainPendingClaims `json:"pending_claims,omitempty"`
 	// AttesterStates accompany a reply to a fenced replica, by chain ID.
 	AttesterStates map[string]AttesterRecord `json:"memories,omitempty"`
 	Joins          []Join                    `json:"joins,omitempty"`

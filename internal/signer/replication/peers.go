@@ -120,6 +120,7 @@ func (r *Replica) resynchronizePeer(peer *peer) {
 	clear(peer.known)
 	r.sendHeartbeat(peer)
 	for _, key := range r.activeKeys {
+		r.sendPendingClaims(peer, key.chain)
 		r.repeatLease(peer, key)
 		r.sendJoinsTo(peer, key)
 		r.forwardOpenVotes(peer, key)
@@ -213,6 +214,9 @@ func (r *Replica) handlePeerControl(peer *peer, control *protocol.PeerControl) {
 		state := r.getChain(chainID)
 		state.MergeReplica(control.AttesterStates[chainID])
 		r.saveAttesterState(state)
+	}
+	for _, chainID := range sortKeys(control.PendingClaims) {
+		r.storePendingClaims(r.getChain(chainID), control.PendingClaims[chainID])
 	}
 	for _, join := range control.Joins {
 		r.handleJoin(peer, control.Member.Identity, join)

@@ -77,3 +77,11 @@ func TestPendingClaimIsDroppedOnlyOnceSettled(t *testing.T) {
 	f.commitBlock()
 	require.Equal(t, []protocol.PendingClaim{stranger}, f.shared.Export().Pending)
 }
+
+func TestMergedRequestContestsClaimThatItsReplicaLacks(t *testing.T) {
+	var state safety.AttesterState
+	address := chain.Address{1}
+	state.StoreChallenge(protocol.AttesterRecord{Pending: []protocol.PendingClaim{{Validator: address, Sequence: 2}}})
+	state.MergeReplica(protocol.AttesterRecord{Asked: []protocol.Asked{{Height: 7, Validators: address[:]}}})
+	require.Equal(t, []protocol.PendingClaim{{Validator: address, Sequence: 2, AskedHeight: 7}}, state.Export().Pending)
+}
