@@ -41,7 +41,6 @@ var expectedFailures = map[string]expectedFailure{
 	"silent_replica.py":                  {symptom: `with a and w running, the key missed heights`, isRace: true},
 	"slash_of_later_stake.py":            {symptom: `the unbonding is 4750000 after the slash`},
 	"new_majority_validator.py":          {symptom: `the chain halted until the last 0.9% returned`, isRace: true},
-	"replace_forgets_pending_claim.py":   {symptom: `the restored source has a halt proof: True`, isRace: true},
 	"recovery_after_offline_pin.py":      {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"stock_copy_of_earlier_release.py":   {symptom: `votes with two timestamps: `, isRace: true},
 	"export_after_truncation.py":         {symptom: `the export omits the transfer`},
