@@ -154,7 +154,10 @@ func recordEngine(t *testing.T, executable string, scripts engine) map[string][]
 	validator.waitForFact("FinalizeBlock has second")
 	validator.submitEvidence()
 	records["transactions and evidence"] = validator.takeRecord()
-	params, err := validator.client.ConsensusParams(t.Context(), nil)
+	// Without a height, CometBFT fails between storing a block and storing its state.
+	var storedHeight int64
+	validator.runLocked(func() { storedHeight = validator.height - 2 })
+	params, err := validator.client.ConsensusParams(t.Context(), &storedHeight)
 	require.NoError(t, err)
 	records["parameters"] = []string{fmt.Sprint(params.ConsensusParams.Block)}
 

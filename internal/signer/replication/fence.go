@@ -73,7 +73,8 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 			Remedy:  "pin the chain's genesis file",
 			Command: pinCommand + " --genesis FILE",
 		}
-	case key.trustError == nil:
+	// A node that catches up sends no proof of a verified height, so in a halt nothing would replace its error.
+	case key.trustError == nil, errors.Is(key.trustError, errObsoleteProof) && slices.ContainsFunc(key.nodes, isVerified):
 		return nil
 	case !errors.Is(key.trustError, errForeignGenesis):
 		return &protocol.Fence{

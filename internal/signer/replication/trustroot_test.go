@@ -163,3 +163,12 @@ func TestRepeatedHeightFieldEvictsNoVerifiedHeight(t *testing.T) {
 	result := askUnjustified(replica, newPrecommit(3, 0, blockX), world.Chain.NewPolka(0, blockX))
 	requireOutcome(t, protocol.OutcomeSigned, result)
 }
+
+func TestLaggingNodeDoesNotMakeStatusAskForAPin(t *testing.T) {
+	world, _, a, _, _ := startTrio(t, testKey)
+	requireSigned(t, a, newPrecommit(9, 0, blockX))
+	connectNode(a)
+	obsolete := protocol.NodeFrame{HeightProofs: [][]byte{newForgedChain(world, 3).EncodeHeight(3)}}
+	require.Contains(t, sendFrame(a, testKey, obsolete).getError(), "trust root")
+	require.Nil(t, getStatus(a).Fence)
+}

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
+
+var errObsoleteProof = errors.New("a later height is already verified")
 
 // keyVerifier is what VerifyNodeFrame knows about one key of a Haltsafe chain.
 type keyVerifier struct {
@@ -118,6 +121,9 @@ func (f *VerifiedFrame) verifyHeights(verifier *keyVerifier, now time.Time) {
 			f.trustedHeight = verifier.chain.getRootHeight()
 			if partial, isPartial := errors.AsType[*proof.PartialProofError](err); isPartial {
 				f.reachedRoot, f.trustedHeight = &partial.Root, partial.Root.Height
+			}
+			if proofenc.PeekHeight(encoded) < verifier.chain.getHighestHeight() {
+				err = fmt.Errorf("%w; %w", err, errObsoleteProof)
 			}
 			f.addError(err)
 		case err != nil:
