@@ -41,7 +41,7 @@ type (
 )
 
 func (s *Server) loadRequestedBlock(requested *jsonrpc.Integer) (*blockView, error) {
-	height, err := s.resolveHeight(requested, s.getLatestHeight())
+	height, err := s.resolveHeight(requested, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (s *Server) loadRequestedBlock(requested *jsonrpc.Integer) (*blockView, err
 }
 
 func (s *Server) loadRequestedMeta(requested *jsonrpc.Integer) (*store.BlockMeta, error) {
-	height, err := s.resolveHeight(requested, s.getLatestHeight())
+	height, err := s.resolveHeight(requested, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -62,9 +62,10 @@ func (s *Server) findBlock(hashBytes []byte) (*jsonrpc.Integer, error) {
 	if err := chain.CopyExact("hash", hash[:], hashBytes); err != nil {
 		return nil, err
 	}
+	staleErr := s.checkCaughtUp()
 	height, err := s.backend.Store.FindBlock(hash)
 	if errors.Is(err, store.ErrNotFound) || height > s.getLatestHeight() {
-		return nil, s.checkCaughtUp()
+		return nil, staleErr
 	}
 	return new(jsonrpc.Integer(height)), err
 }

@@ -51,7 +51,7 @@ func (b *transactionBatch) UnmarshalJSON(data []byte) error {
 
 // submitBatch returns once the admitted transactions would survive the failure of this node.
 func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempool.Result, error) {
-	if s.backend.GetProgress().IsAtHaltHeight {
+	if s.readProgress().IsAtHaltHeight {
 		return nil, jsonrpc.NewServerError("%v, and accepts no transactions", s.checkLiveness())
 	}
 	if err := s.checkCaughtUp(); err != nil {
@@ -217,7 +217,7 @@ func (s *Server) searchBlocksUntil(
 			}
 		}
 	})
-	if err != nil && !s.backend.GetProgress().IsHalted {
+	if err != nil && !s.readProgress().IsHalted {
 		return searchResult{}, jsonrpc.NewServerError("the state at height %d refuses the transaction, but no block from "+
 			"after the request has arrived, by this node's clock; retry later or ask another node", s.getLatestHeight())
 	}

@@ -39,7 +39,7 @@ type (
 )
 
 func (s *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (*coretypes.ResultValidators, error) {
-	height, err := s.resolveHeight(params.Height, s.getLatestHeight()+1)
+	height, err := s.resolveHeight(params.Height, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (s *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (*core
 }
 
 func (s *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
-	height, err := s.resolveHeight(params.Height, s.getLatestHeight()+1)
+	height, err := s.resolveHeight(params.Height, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
@@ -70,9 +71,20 @@ func (s *Server) getLatestState() *chain.State { return s.latestState.Load() }
 
 func (s *Server) getLatestHeight() int64 { return s.getLatestState().Height }
 
+// includePublicationLag extends a catch-up until its blocks are published. Read the published height afterwards.
+func (s *Server) includePublicationLag(progress core.Status) core.Status {
+	if applied := s.volatileState.Load(); applied != nil && applied.Height > s.getLatestHeight() {
+		progress.IsCatchingUp, progress.IsHalted, progress.IsAtHaltHeight = true, false, false
+	}
+	return progress
+}
+
+func (s *Server) readProgress() core.Status { return s.includePublicationLag(s.backend.GetProgress()) }
+
 // readStatus returns the node's status at the published height.
 func (s *Server) readStatus() Status {
 	status := s.backend.GetStatus()
+	status.Status = s.includePublicationLag(status.Status)
 	if latest := s.getLatestState(); latest.Height != status.State.Height {
 		status.Decided = latest.Height < status.State.Height
 		status.State, status.Round, status.Step = latest, 0, chain.StepNone

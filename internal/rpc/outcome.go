@@ -77,6 +77,8 @@ func (s *Server) searchAppliedBlocks(call *jsonrpc.Call, hash chain.Hash) (searc
 	if err := s.waitForAppliedBlocks(call); err != nil {
 		return searchResult{}, err
 	}
+	// A catch-up may end during the search.
+	staleErr := s.checkCaughtUp()
 	found, err := s.searchStore(hash)
 	if err == nil && found.isFailure() && s.blocks.interpreter != nil {
 		found, err = s.confirmFailure(call, hash, found)
@@ -84,7 +86,7 @@ func (s *Server) searchAppliedBlocks(call *jsonrpc.Call, hash chain.Hash) (searc
 	if err != nil || found.view != nil {
 		return found, err
 	}
-	return found, s.checkCaughtUp()
+	return found, staleErr
 }
 
 // confirmFailure keeps a failure only if the transaction's nonce is used, and no block up to that use holds a success.

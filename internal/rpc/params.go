@@ -19,13 +19,18 @@ type (
 	}
 )
 
-// resolveHeight applies CometBFT's rules. Its light client matches the text of these errors.
-func (s *Server) resolveHeight(requested *jsonrpc.Integer, latest int64) (int64, error) {
+// resolveHeight applies CometBFT's rules. Its light client matches the text of these errors. The default
+// is lookahead above the latest block.
+func (s *Server) resolveHeight(requested *jsonrpc.Integer, lookahead int64) (int64, error) {
+	if requested == nil {
+		if err := s.checkCaughtUp(); err != nil {
+			return 0, err
+		}
+	}
+	latest := s.getLatestHeight() + lookahead
 	height := latest
 	if requested != nil {
 		height = int64(*requested)
-	} else if err := s.checkCaughtUp(); err != nil {
-		return 0, err
 	}
 	switch base := s.backend.Store.Base(); {
 	case requested == nil && latest == 0:

@@ -131,7 +131,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // checkCaughtUp refuses an answer that depends on the latest state while the node is, or may be, behind.
 func (s *Server) checkCaughtUp() error {
 	var format string
-	switch progress := s.backend.GetProgress(); {
+	switch progress := s.readProgress(); {
 	case progress.IsCatchingUp:
 		format = "node is catching up at height %d"
 	case progress.IsUnconfirmed:

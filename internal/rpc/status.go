@@ -141,7 +141,7 @@ func describeSigner(status *SignerStatus) *rpcclient.Signer {
 
 // checkLiveness returns an error that explains a halt.
 func (s *Server) checkLiveness() error {
-	if !s.backend.GetProgress().IsHalted {
+	if !s.readProgress().IsHalted {
 		return nil
 	}
 	status := s.readStatus()
@@ -160,7 +160,7 @@ func (s *Server) checkLiveness() error {
 // handleReadiness fails unless the node follows a live chain.
 func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
 	err := s.checkLiveness()
-	if s.backend.GetProgress().IsCatchingUp {
+	if s.readProgress().IsCatchingUp {
 		err = fmt.Errorf("node is catching up at height %d", s.getLatestHeight())
 	}
 	if err != nil {
