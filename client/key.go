@@ -63,7 +63,7 @@ func (key Key) Sign(chainID string, unsigned Transaction) ([]byte, error) {
 }
 
 // SignUnique is Sign with different bytes at each call. Use it with a nonce that was read from a node, as by Prepare:
-// two equal payments that get the same nonce are then two transactions, and one of them fails.
+// two equal payments that get the same nonce are then two transactions, and one is superseded.
 func (key Key) SignUnique(chainID string, unsigned Transaction) ([]byte, error) {
 	if err := unsigned.Validate(); err != nil {
 		return nil, err

@@ -20,18 +20,23 @@ const (
 // Outcome is what one node knows about a transaction, with the heights that it searched.
 type Outcome = rpcclient.Outcome
 
-// The values of Outcome.Status. Only StatusCommitted and StatusFailed are final.
+// The values of Outcome.Status. Only StatusCommitted, StatusFailed and StatusSuperseded are final.
 const (
-	StatusCommitted = rpcclient.StatusCommitted
-	StatusFailed    = rpcclient.StatusFailed
-	StatusPending   = rpcclient.StatusPending
-	StatusDropped   = rpcclient.StatusDropped
-	StatusUnknown   = rpcclient.StatusUnknown
+	StatusCommitted  = rpcclient.StatusCommitted
+	StatusFailed     = rpcclient.StatusFailed
+	StatusSuperseded = rpcclient.StatusSuperseded
+	StatusPending    = rpcclient.StatusPending
+	StatusDropped    = rpcclient.StatusDropped
+	StatusUnknown    = rpcclient.StatusUnknown
 )
 
 // ErrInvalidTransaction is the cause of an *UnknownOutcomeError for bytes that are empty, truncated or altered. They
 // never execute, but the transaction of which they are a damaged copy may have.
 var ErrInvalidTransaction = rpcclient.ErrInvalidTransaction
+
+// ErrSuperseded is the cause of an *UnknownOutcomeError for bytes that never execute, because a transaction that
+// differs only in its fee or signature has succeeded. Only the caller knows whether that was the same payment.
+var ErrSuperseded = rpcclient.ErrSuperseded
 
 // RejectionError is a transaction's non-zero result code. No funds moved, except the fee of an
 // operation that failed in a block.
@@ -50,8 +55,7 @@ func (e *RejectionError) Error() string {
 	case e.Height != 0:
 		return fmt.Sprintf("transaction failed at height %d with code %d: %s", e.Height, e.Code, e.Log)
 	case e.IsFinal:
-		return fmt.Sprintf("transaction refused with code %d: %s; it can never succeed, but the transaction that used "+
-			"the nonce may be an earlier signature of the same operation", e.Code, e.Log)
+		return fmt.Sprintf("transaction refused with code %d: %s; it can never succeed", e.Code, e.Log)
 	}
 	return fmt.Sprintf("transaction refused with code %d: %s; a replacement must have the same nonce", e.Code, e.Log)
 }
@@ -68,6 +72,10 @@ type UnknownOutcomeError struct {
 func (e *UnknownOutcomeError) Error() string {
 	if errors.Is(e.Cause, ErrInvalidTransaction) {
 		return fmt.Sprintf("%v; the transaction that was signed may have committed, so send its exact bytes", e.Cause)
+	}
+	if errors.Is(e.Cause, ErrSuperseded) {
+		return fmt.Sprintf("transaction %s is superseded: %v; sign again only to execute the operation a second time",
+			e.Hash, e.Cause)
 	}
 	return fmt.Sprintf("the outcome of transaction %s is unknown, and it may still commit: %v", e.Hash, e.Cause)
 }
@@ -111,6 +119,8 @@ func convertOutcome(outcome *Outcome) (Receipt, error) {
 		return receipt, nil
 	case StatusFailed:
 		return receipt, &RejectionError{Code: outcome.Code, Log: outcome.Log, Height: outcome.Height, IsFinal: true}
+	case StatusSuperseded:
+		return receipt, &UnknownOutcomeError{Hash: receipt.Hash, Cause: restoreSentinel(errors.New(outcome.Log))}
 	}
 	return receipt, &UnknownOutcomeError{Hash: receipt.Hash, Cause: fmt.Errorf(
 		"it is not in heights %d to %d; %s", outcome.FirstHeight, outcome.LastHeight, outcome.Log)}
@@ -119,7 +129,7 @@ func convertOutcome(outcome *Outcome) (Receipt, error) {
 // CommitWithRetry sends the same bytes to nodes in turn until one reports StatusCommitted or
 // StatusFailed. It cannot execute the operation twice, and may be repeated after a crash. See GetOutcome
 // for sinceHeight. It fails, with an *UnknownOutcomeError that wraps the last cause, only when ctx ends,
-// or with ErrInvalidTransaction once every node has given that error.
+// with ErrSuperseded, or with ErrInvalidTransaction once every node has given that error.
 func CommitWithRetry(ctx context.Context, nodes []*Client, signed []byte, sinceHeight int64) (*Outcome, error) {
 	lastErr, invalidCount := newUnknownOutcomeError(signed, errors.New("no node was given")), 0
 	for attempt := 0; len(nodes) > 0; attempt++ {
@@ -131,7 +141,7 @@ func CommitWithRetry(ctx context.Context, nodes []*Client, signed []byte, sinceH
 		if invalidCount++; !errors.Is(lastErr, ErrInvalidTransaction) {
 			invalidCount = 0
 		}
-		if invalidCount == len(nodes) || !platform.Sleep(ctx, retryInterval) {
+		if invalidCount == len(nodes) || errors.Is(lastErr, ErrSuperseded) || !platform.Sleep(ctx, retryInterval) {
 			break
 		}
 	}
@@ -146,7 +156,11 @@ func (c *Client) attemptCommit(ctx context.Context, signed []byte, sinceHeight i
 		return nil, errors.Unwrap(commitErr)
 	}
 	outcome, err := c.GetOutcome(ctx, signed, sinceHeight)
-	if err == nil && outcome.Status != StatusCommitted && outcome.Status != StatusFailed {
+	switch {
+	case err != nil || outcome.Status == StatusCommitted || outcome.Status == StatusFailed:
+	case outcome.Status == StatusSuperseded:
+		err = errors.New(outcome.Log)
+	default:
 		err = cmp.Or(commitErr, errors.New(outcome.Log))
 	}
 	return outcome, err

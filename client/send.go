@@ -136,7 +136,7 @@ func (c *Client) Commit(ctx context.Context, signed []byte) (Receipt, error) {
 	return receipt, nil
 }
 
-// newRefusalError relies on the node, which reports a used nonce only if no block holds the transaction.
+// newRefusalError relies on the node, which reports a used nonce only if the operation has not succeeded.
 func newRefusalError(signed []byte, code uint32, log string) error {
 	_, decodeErr := transaction.Decode(signed)
 	switch isDecoded := decodeErr == nil; {
@@ -151,9 +151,16 @@ func newRefusalError(signed []byte, code uint32, log string) error {
 }
 
 func newUnknownOutcomeError(signed []byte, cause error) error {
-	cause = extractRPCError(cause)
-	if _, detail, isInvalid := strings.Cut(cause.Error(), ErrInvalidTransaction.Error()); isInvalid {
-		cause = fmt.Errorf("%w%s", ErrInvalidTransaction, detail)
-	}
+	cause = restoreSentinel(extractRPCError(cause))
 	return &UnknownOutcomeError{Hash: newReceipt(signed).Hash, Signed: signed, Cause: cause}
+}
+
+// restoreSentinel makes a node's error text match the sentinel error that it contains.
+func restoreSentinel(err error) error {
+	for _, sentinel := range []error{ErrInvalidTransaction, ErrSuperseded} {
+		if _, detail, isMatch := strings.Cut(err.Error(), sentinel.Error()); isMatch {
+			return fmt.Errorf("%w%s", sentinel, detail)
+		}
+	}
+	return err
 }

@@ -193,14 +193,19 @@ func (f submitFlags) sendTransaction(command *cobra.Command, signed []byte) erro
 			send = node.Broadcast
 		}
 		receipt, err := send(ctx, signed)
-		if _, isUnknown := errors.AsType[*client.UnknownOutcomeError](err); isUnknown && f.sinceHeight > 0 {
+		if isOutcomeUnknown(err) && f.sinceHeight > 0 {
 			found, lookupErr := node.GetReceiptSince(ctx, signed, f.sinceHeight)
-			if _, isUnknown := errors.AsType[*client.UnknownOutcomeError](lookupErr); !isUnknown {
+			if !isOutcomeUnknown(lookupErr) {
 				receipt, err = found, lookupErr
 			}
 		}
 		return printReceipt(command, *f.node.asJSON, receipt, signed, err)
 	})
+}
+
+func isOutcomeUnknown(err error) bool {
+	_, isUnknown := errors.AsType[*client.UnknownOutcomeError](err)
+	return isUnknown && !errors.Is(err, client.ErrSuperseded)
 }
 
 // printReceipt returns resultErr, with the safe retry if the outcome is unknown. signed may be nil.
@@ -214,6 +219,8 @@ func printReceipt(command *cobra.Command, asJSON bool, receipt client.Receipt, s
 	switch {
 	case errors.Is(resultErr, client.ErrInvalidTransaction):
 		return resultErr
+	case errors.Is(resultErr, client.ErrSuperseded):
+		status = "superseded"
 	case isRejected && rejection.IsFinal:
 		status = "failed"
 	case isRejected:

@@ -107,6 +107,8 @@ func (s *Server) submitTransaction(
 	case err != nil || found.view != nil:
 	case isNonceUsed && found.firstHeight > 1:
 		err = fmt.Errorf("the outcome of transaction %X is unknown: %s", transaction.Hash(), describePrunedNonce(found))
+	case isNonceUsed:
+		err = s.checkReplacedIsFailed(call, transaction, found)
 	case errors.Is(result.Err, mempool.ErrCommitted):
 		err = fmt.Errorf("%w: %w", errDuplicateTransaction, result.Err)
 	}

@@ -89,8 +89,8 @@ func (s *Server) searchAppliedBlocks(call *jsonrpc.Call, hash chain.Hash) (searc
 	return found, staleErr
 }
 
-// confirmFailure keeps a failure only if the transaction's nonce is used, and no block up to that use holds a success.
-// Under rules version 1, the transaction of a sender without an account fails and leaves its nonce unused.
+// confirmFailure keeps a failure only if the transaction's nonce is used, and no block up to that use holds a success
+// of its operation. Under rules version 1, a sender without an account fails and leaves its nonce unused.
 func (s *Server) confirmFailure(call *jsonrpc.Call, hash chain.Hash, found searchResult) (searchResult, error) {
 	check, err := s.checkTransaction(call, transactionParams{found.view.Transactions[found.index]})
 	switch {
@@ -99,9 +99,19 @@ func (s *Server) confirmFailure(call *jsonrpc.Call, hash chain.Hash, found searc
 	case s.blocks.classifyCode(check.Code) != fastpath.ClassNonceUsed:
 		found.view = nil
 	case s.getLatestHeight() > found.lastHeight:
-		return s.searchStore(hash)
+		found, err = s.searchStore(hash)
 	}
-	return found, nil
+	if err != nil || !found.isFailure() {
+		return found, err
+	}
+	if before, err := s.backend.Store.LoadState(found.view.Header.Height - 1); err == nil && before.Rules > chain.RulesV1 {
+		return found, nil
+	}
+	status, _, err := s.describeReplaced(call, found.view.Transactions[found.index], found)
+	if status != rpcclient.StatusFailed {
+		found.view = nil
+	}
+	return found, err
 }
 
 // searchBlocks fails if the transaction may be in a block that is retained but unreadable.
@@ -164,7 +174,8 @@ func (s *Server) getOutcome(call *jsonrpc.Call, params outcomeParams) (*rpcclien
 	case verifyErr != nil:
 		return nil, verifyErr
 	case isNonceUsed && isSearchComplete:
-		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusFailed, check.Code, "another transaction used its nonce"
+		outcome.Code = check.Code
+		outcome.Status, outcome.Log, err = s.describeReplaced(call, params.Transaction, found)
 	case found.damageErr != nil && !isSearchComplete && (isNonceUsed || pending.Transaction == nil && pending.Drop == nil):
 		return nil, found.damageErr
 	case isNonceUsed:
@@ -172,7 +183,7 @@ func (s *Server) getOutcome(call *jsonrpc.Call, params outcomeParams) (*rpcclien
 	default:
 		outcome.Status, outcome.Log = describePending(pending)
 	}
-	return outcome, nil
+	return outcome, err
 }
 
 func describePrunedNonce(found searchResult) string {

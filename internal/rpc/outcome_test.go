@@ -112,15 +112,19 @@ func TestIsolatedNodeAnswersOnlyForGivenHeight(t *testing.T) {
 	require.Contains(t, body, `"code":0`)
 }
 
+func (n *testNode) copyLastBlock(target *store.Store, block *chain.Block, results *abci.ResponseFinalizeBlock) {
+	encoded, err := block.Encode()
+	require.NoError(n.t, err)
+	require.NoError(n.t, target.CommitBlock(store.Entry{
+		Block: block, Encoded: encoded, Commit: n.executor.LastCommit(), State: n.executor.State(),
+		TransactionHashes: chain.HashEachTransaction(block.Transactions), Results: results,
+	}))
+}
+
 func TestReportResultsThatDoNotMatchBlock(t *testing.T) {
 	source, target := startTestNode(t, 1), startTestNode(t, 1)
 	block := source.commitBlock(source.signTransfers(2))
-	encoded, err := block.Encode()
-	require.NoError(t, err)
-	require.NoError(t, target.store.CommitBlock(store.Entry{
-		Block: block, Encoded: encoded, Commit: source.executor.LastCommit(), State: source.executor.State(),
-		TransactionHashes: chain.HashEachTransaction(block.Transactions), Results: &abci.ResponseFinalizeBlock{},
-	}))
-	_, err = target.server.blocks.loadBlock(1)
+	source.copyLastBlock(target.store, block, &abci.ResponseFinalizeBlock{})
+	_, err := target.server.blocks.loadBlock(1)
 	require.ErrorContains(t, err, "2 transactions and 0 results")
 }

@@ -83,20 +83,27 @@ func TestDamageBelowSinceHeightHidesNoOutcome(t *testing.T) {
 	genesisState, err := node.store.LoadState(0)
 	require.NoError(t, err)
 	require.NoError(t, withGap.Reset(store.Checkpoint{State: genesisState}))
-	transfers := node.signTransfers(2)
+	transfers := node.signTransfers(3)
 	node.commitBlock([][]byte{signForChain(chaintest.ChainID, client.NewTransfer(client.Address{2}, 5))})
 	require.NoError(t, withGap.SkipTo(node.store.Head()))
 	node.server.backend.Store = withGap
 
 	_, err = node.client.GetOutcome(t.Context(), transfers[0], 3)
 	require.ErrorContains(t, err, "blocks 1 to 4 are missing")
-	node.requireOutcome(transfers[0], 4, rpcclient.StatusFailed, "another transaction used its nonce")
+	// The gap may hold an equal operation from before the signing.
+	_, err = node.client.GetOutcome(t.Context(), transfers[0], 4)
+	require.ErrorContains(t, err, "blocks 1 to 4 are missing")
+	replacement := client.NewTransfer(client.Address{2}, 5)
+	replacement.Nonce = 1
+	block := node.commitBlock([][]byte{signForChain(chaintest.ChainID, replacement)})
+	node.copyLastBlock(withGap, block, node.loadResultsWithEvents(block))
+	node.requireOutcome(transfers[1], 4, rpcclient.StatusFailed, "another transaction used its nonce")
 	for range 2 {
-		_, err = client.New(node.url).Broadcast(t.Context(), transfers[1])
+		_, err = client.New(node.url).Broadcast(t.Context(), transfers[2])
 		require.NoError(t, err)
 	}
-	node.requireOutcome(transfers[1], 0, rpcclient.StatusPending, "")
-	_, err = node.comet.Tx(t.Context(), cmttypes.Tx(transfers[1]).Hash(), false)
+	node.requireOutcome(transfers[2], 0, rpcclient.StatusPending, "")
+	_, err = node.comet.Tx(t.Context(), cmttypes.Tx(transfers[2]).Hash(), false)
 	require.ErrorContains(t, err, "it is in this node's mempool")
 	_, err = client.New(node.url).Commit(t.Context(), transfers[0])
 	require.ErrorContains(t, err, "give a height from before it was signed")
@@ -144,7 +151,7 @@ func TestEqualPaymentsAreDistinctTransactions(t *testing.T) {
 	}
 	node.commitBlock(node.mempool.Reap(1000))
 	node.requireOutcome(first.Signed, 0, rpcclient.StatusCommitted, "")
-	node.requireOutcome(second.Signed, 0, rpcclient.StatusFailed, "another transaction used its nonce")
+	node.requireOutcome(second.Signed, 0, rpcclient.StatusSuperseded, first.Hash)
 }
 
 func TestNoMethodShowsBlockBeforeApplicationCommitsIt(t *testing.T) {

@@ -9,14 +9,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
-// An index entry is 64 bits: the first 48 of a block's or transaction's hash, then the offset of the
-// height in its segment. An index file groups the entries by their first byte, so that writing it
-// needs no sort and a lookup reads one bucket.
+// An index entry is 64 bits: the first 48 of a block's hash, a transaction's hash or its transaction.HashNonce, then
+// the offset of the height in its segment. An index file groups the entries by their first byte, so that writing
+// it needs no sort and a lookup reads one bucket.
 const (
 	heightOffsetMask = 1<<16 - 1
 	bucketCount      = 256
@@ -29,6 +30,8 @@ type segmentIndex struct {
 	// blockEntries has the entries of each block, until bucketOffsets locates them in the index file.
 	blockEntries  [][]uint64
 	bucketOffsets []int64
+	// lacksNonces is set for a file of format version 1.
+	lacksNonces bool
 }
 
 func getHashPrefix(hash chain.Hash) uint64 {
@@ -38,12 +41,17 @@ func getHashPrefix(hash chain.Hash) uint64 {
 func getBucket(entry uint64) int { return int(entry >> 56) }
 
 func (i *segmentIndex) withBlock(
-	commitOffset int64, blockHash chain.Hash, transactionHashes []chain.Hash,
+	commitOffset int64, blockHash chain.Hash, transactions [][]byte, transactionHashes []chain.Hash,
 ) *segmentIndex {
 	heightOffset := uint64(len(i.commitOffsets))
-	entries := append(make([]uint64, 0, 1+len(transactionHashes)), getHashPrefix(blockHash)|heightOffset)
+	entries := append(make([]uint64, 0, 1+2*len(transactions)), getHashPrefix(blockHash)|heightOffset)
 	for _, hash := range transactionHashes {
 		entries = append(entries, getHashPrefix(hash)|heightOffset)
+	}
+	for _, encoded := range transactions {
+		if hash, hasNonce := transaction.HashNonce(encoded); hasNonce {
+			entries = append(entries, getHashPrefix(hash)|heightOffset)
+		}
 	}
 	return &segmentIndex{
 		commitOffsets: append(i.commitOffsets, commitOffset), blockEntries: append(i.blockEntries, entries),
@@ -96,6 +104,7 @@ func (s *Store) loadIndex(item *segment, damaged *segmentIndex) (*segmentIndex, 
 	first, fileErr := s.directory.readRecord(item.indexName, indexFormatVersion, 0)
 	if damaged == nil && fileErr == nil && len(first.GetIndexDirectory().GetBucketOffsets()) == bucketCount {
 		item.index = newFileIndex(first.GetIndexDirectory(), first.size)
+		item.index.lacksNonces = first.version == 1
 	} else {
 		index, isComplete, err := s.rebuildIndex(item)
 		if err != nil {
@@ -131,7 +140,7 @@ func (s *Store) rebuildIndex(item *segment) (index *segmentIndex, isComplete boo
 		default:
 			nextIntactHeight++
 		}
-		index = index.withBlock(offset, id.Hash, chain.HashEachTransaction(block.Transactions))
+		index = index.withBlock(offset, id.Hash, block.Transactions, chain.HashEachTransaction(block.Transactions))
 		return nil
 	}
 	err = durable.ReadFile(s.directory.fs, s.directory.getPath(item.name), func(file *io.SectionReader) error {
@@ -152,7 +161,8 @@ func (s *Store) listCandidateHeights(item *segment, hash chain.Hash) ([]int64, e
 		return nil, err
 	}
 	entryLists, err := s.readEntries(item, index, prefix)
-	if err != nil {
+	// In a file that was rebuilt meanwhile, the offset may be that of another bucket.
+	if err != nil || !item.hasIndex(index) {
 		if index, err = s.loadIndex(item, index); err == nil {
 			entryLists, err = s.readEntries(item, index, prefix)
 		}
@@ -166,6 +176,12 @@ func (s *Store) listCandidateHeights(item *segment, hash chain.Hash) ([]int64, e
 		}
 	}
 	return slices.Compact(heights), err
+}
+
+func (s *segment) hasIndex(index *segmentIndex) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.index == index
 }
 
 // readEntries returns a superset of the entries that have prefix.

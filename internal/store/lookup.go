@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,18 +54,63 @@ func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
 	return locations, err
 }
 
+// FindLastNonceUse returns the highest retained height that has a transaction with the transaction.HashNonce nonceHash
+// and satisfies isUsedAt, or zero. It fails with a Damage if a higher one could not be searched.
+func (s *Store) FindLastNonceUse(
+	ctx context.Context, nonceHash chain.Hash, isUsedAt func(height int64) (bool, error),
+) (lastHeight int64, err error) {
+	segments, repairs := s.listRetainedSegments()
+	// Newest first, so that only a nonce from before an upgrade rebuilds the indexes of an archive.
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.firstHeight, a.firstHeight) })
+	for _, item := range segments {
+		if item.lastHeight.Load() <= lastHeight {
+			continue
+		}
+		heights, err := s.listNonceHeights(item, nonceHash)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return 0, err
+		}
+		for index := len(heights) - 1; index >= 0 && heights[index] > lastHeight; index-- {
+			if isUsed, err := isUsedAt(heights[index]); isUsed {
+				lastHeight = heights[index]
+			} else if isReadFailure(err) {
+				return 0, err
+			}
+		}
+	}
+	return lastHeight, s.checkSearchedAbove(lastHeight, repairs)
+}
+
+func (s *Store) listNonceHeights(item *segment, nonceHash chain.Hash) ([]int64, error) {
+	index, err := s.loadIndex(item, nil)
+	if err == nil && index.lacksNonces {
+		_, err = s.loadIndex(item, index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.listCandidateHeights(item, nonceHash)
+}
+
+// isReadFailure excludes pruned and damaged heights, which a search reports otherwise.
+func isReadFailure(err error) bool {
+	return err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged)
+}
+
+// listRetainedSegments returns the segments and repairs that have a retained height, and all repairs.
+func (s *Store) listRetainedSegments() (retained, repairs []*segment) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	isPruned := func(item *segment) bool { return item.lastHeight.Load() < max(s.base, item.firstHeight) }
+	return slices.DeleteFunc(slices.Concat(s.segments, s.repairs), isPruned), slices.Clone(s.repairs)
+}
+
 // visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns
 // true. If it never does, and some heights could not be searched, the result is the highest such Damage.
 func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) (bool, error)) error {
-	s.mutex.RLock()
-	repairs := slices.Clone(s.repairs)
-	segments, base := slices.Concat(s.segments, repairs), s.base
-	s.mutex.RUnlock()
+	segments, repairs := s.listRetainedSegments()
 	var heights []int64
 	for _, item := range segments {
-		if item.lastHeight.Load() < max(base, item.firstHeight) {
-			continue
-		}
 		candidates, err := s.listCandidateHeights(item, hash)
 		if err != nil {
 			return err
@@ -74,19 +120,16 @@ func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) 
 	slices.Sort(heights)
 	for _, height := range slices.Backward(slices.Compact(heights)) {
 		done, err := visit(height)
-		if done || err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged) {
+		if done || isReadFailure(err) {
 			return err
 		}
 	}
-	if unsearched := s.listUnsearched(repairs); len(unsearched) > 0 {
-		return slices.MaxFunc(unsearched, func(a, b Damage) int { return cmp.Compare(a.LastHeight, b.LastHeight) })
-	}
-	return nil
+	return s.checkSearchedAbove(0, repairs)
 }
 
-// listUnsearched returns the heights that a search which began with searchedRepairs has missed: those that are
-// damaged now, and those that were damaged until a later repair.
-func (s *Store) listUnsearched(searchedRepairs []*segment) []Damage {
+// checkSearchedAbove returns the highest Damage above height that a search which began with searchedRepairs has missed:
+// heights that are damaged now, or were damaged until a later repair.
+func (s *Store) checkSearchedAbove(height int64, searchedRepairs []*segment) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	unsearched := slices.Clone(s.damage)
@@ -96,5 +139,8 @@ func (s *Store) listUnsearched(searchedRepairs []*segment) []Damage {
 		}
 		unsearched = append(unsearched, Damage{item.firstHeight, item.lastHeight.Load(), errRepairedDuringSearch})
 	}
-	return subtractHeights(unsearched, 0, s.base-1)
+	if unsearched = subtractHeights(unsearched, 0, max(height, s.base-1)); len(unsearched) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(unsearched, func(a, b Damage) int { return cmp.Compare(a.LastHeight, b.LastHeight) })
 }

@@ -17,7 +17,7 @@ import (
 // may change this framing, so that an unknown version is never taken for damage.
 const (
 	segmentFormatVersion = 2
-	indexFormatVersion   = 1
+	indexFormatVersion   = 2
 	restoreFormatVersion = 1
 
 	recordHeaderSize = 16
@@ -33,8 +33,9 @@ var (
 
 type record struct {
 	*storepb.Record
-	body []byte
-	size int64
+	body    []byte
+	size    int64
+	version uint32
 }
 
 func computeChecksum(first, second []byte) uint32 {
@@ -76,7 +77,8 @@ func readRecord(file *io.SectionReader, maxVersion uint32, offset int64) (record
 	if computeChecksum(header[4:], payload) != binary.LittleEndian.Uint32(header[:]) {
 		return record{size: size}, fmt.Errorf("%w: checksum mismatch at offset %d", errInvalidRecord, offset)
 	}
-	if version := binary.LittleEndian.Uint32(header[4:]); version > maxVersion {
+	version := binary.LittleEndian.Uint32(header[4:])
+	if version > maxVersion {
 		return record{}, fmt.Errorf("%w %d at offset %d, expected at most %d",
 			errUnknownVersion, version, offset, maxVersion)
 	}
@@ -84,7 +86,7 @@ func readRecord(file *io.SectionReader, maxVersion uint32, offset int64) (record
 	if err := fields.UnmarshalVT(payload[:fieldsSize]); err != nil {
 		return record{}, fmt.Errorf("decode record at offset %d: %w", offset, err)
 	}
-	return record{Record: fields, body: payload[fieldsSize:], size: size}, nil
+	return record{Record: fields, body: payload[fieldsSize:], size: size, version: version}, nil
 }
 
 // scanRecords visits the valid records at the start of a segment and returns the offset after the last one.

@@ -64,7 +64,7 @@ func (s *Store) CommitBlock(entry Entry) error {
 		}
 		active := s.getActiveSegment()
 		active.mutex.Lock()
-		active.index = active.index.withBlock(offset, reference.id.Hash, entry.TransactionHashes)
+		active.index = active.index.withBlock(offset, reference.id.Hash, entry.Block.Transactions, entry.TransactionHashes)
 		active.mutex.Unlock()
 
 		s.mutex.Lock()

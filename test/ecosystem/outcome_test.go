@@ -36,8 +36,11 @@ func TestCommandsGiveNoFalseOutcome(t *testing.T) {
 
 	// Two equal payments read the same nonce. An explicit nonce gives the same bytes again.
 	paid, equal := user.Run(sign), user.Run(sign)
-	require.Equal(t, "committed", getStatus(paid))
-	require.NotEqual(t, "committed", getStatus(equal))
+	payment, err := tryForReceipt(t, user, "haltsafe tx broadcast --json "+paid+flags)
+	require.NoError(t, err)
+	require.Equal(t, "committed", payment.Status)
+	require.Equal(t, "superseded", getStatus(equal))
+	require.Equal(t, "superseded", getStatus(user.Run(sign+" --nonce 0 --fee 20000")))
 	require.Equal(t, user.Run(sign+" --nonce 0"), user.Run(sign+" --nonce 0"))
 
 	require.Equal(t, "unknown", getStatus(user.Run(sign+" --nonce 0 --chain-id before-relaunch")))
@@ -51,11 +54,15 @@ func TestCommandsGiveNoFalseOutcome(t *testing.T) {
 	}
 
 	network.waitForStatus(t, network.urls[0], func(status *rpcclient.Status) bool {
-		return status.SyncInfo.EarliestBlockHeight > 1
+		return status.SyncInfo.EarliestBlockHeight > payment.Height
 	})
-	replaced := user.Run(sign + " --nonce 0")
-	require.Equal(t, "unknown", getStatus(replaced))
 	_, sinceHeight, _ := strings.Cut(user.Run("haltsafe query supply"+flags), "at height ")
+	// The node may still have the pruned block of the payment in its cache.
+	require.Contains(t, []string{"unknown", "superseded"},
+		getStatus(user.Run(sign+" --nonce 0")+" --since-height "+sinceHeight))
+	replaced := user.Run(sign + " --nonce 1")
+	require.Equal(t, "committed", getStatus(user.Run(sign+" --nonce 1 --memo replacement")))
+	require.Equal(t, "unknown", getStatus(replaced))
 	require.Equal(t, "failed", getStatus(replaced+" --since-height "+sinceHeight))
 }
 

@@ -35,7 +35,6 @@ var expectedFailures = map[string]expectedFailure{
 
 	"former_passphrase.py":               {symptom: `the former passphrase signed with the later key`},
 	"renamed_home.py":                    {symptom: `the record is intact`},
-	"repeated_nonce.py":                  {symptom: `the repetition of a paid transfer has the status failed`},
 	"replayed_results.py":                {symptom: `block_results refuses [1-6] of`},
 	"rotation_at_bare_quorum.py":         {symptom: `the chain halted until the fourth validator returned`},
 	"silent_replica.py":                  {symptom: `with a and w running, the key missed heights`, isRace: true},

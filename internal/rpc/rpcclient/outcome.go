@@ -9,14 +9,19 @@ import (
 // ErrInvalidTransaction is the error for bytes that are empty, truncated or altered.
 var ErrInvalidTransaction = errors.New("the bytes are not a signed transaction")
 
+// ErrSuperseded is the error for a transaction with StatusSuperseded.
+var ErrSuperseded = errors.New("an equal operation with this nonce has succeeded")
+
 // OutcomeStatus is what has become of a transaction.
 type OutcomeStatus string
 
-// Only StatusCommitted and StatusFailed are final.
+// Only StatusCommitted, StatusFailed and StatusSuperseded are final.
 const (
 	StatusCommitted OutcomeStatus = "committed"
 	// StatusFailed means that the transaction has not succeeded, and never can.
 	StatusFailed OutcomeStatus = "failed"
+	// StatusSuperseded means that a transaction which differs only in its fee or signature has succeeded instead.
+	StatusSuperseded OutcomeStatus = "superseded"
 	// StatusPending means that the node holds the transaction.
 	StatusPending OutcomeStatus = "pending"
 	// StatusDropped means that the node has accepted and then dropped the transaction.
