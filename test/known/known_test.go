@@ -43,7 +43,6 @@ var expectedFailures = map[string]expectedFailure{
 	"recovery_after_offline_pin.py":      {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"stock_copy_of_earlier_release.py":   {symptom: `votes with two timestamps: `, isRace: true},
 	"export_after_truncation.py":         {symptom: `the export omits the transfer`},
-	"migration_blocks_handover.py":       {symptom: `halted for 45 s .* repeated its command: True`, isRace: true},
 	"recovery_to_source.py":              {symptom: `the chain stays halted; .* third cluster resumes it: True`},
 	"removed_key_after_rotation.py":      {symptom: `signer recover printed .* but refuses this home`},
 	"repeated_replacement.py":            {symptom: `the successor is cut off`},

@@ -12,10 +12,16 @@ type custody struct {
 	isClaimedElsewhere, isInForceElsewhere bool
 	// isArriving means that the latest claim, or a handover after it, names this cluster.
 	isArriving bool
+	// hasHandover means that the source of the latest claim, or of its successor, has retired.
+	hasHandover bool
+	// isSignedAway means that a replica has signed a successor of the latest claim for another cluster.
+	isSignedAway bool
+	// arrivalHeight is the first of the latest claim, if that has brought a validator's key from another cluster.
+	arrivalHeight int64
 }
 
 func readCustody(clusterID chain.Hash, statuses []*protocol.KeyStatus) (result custody) {
-	var latestSequence, handoverSequence uint64
+	var latestSequence, handoverSequence, signedSequence uint64
 	for _, status := range statuses {
 		isForeign := func(claim *chain.Claim) bool { return claim != nil && claim.ClusterID != clusterID && !status.TakeOver }
 		if status.Fence != nil {
@@ -25,10 +31,18 @@ func readCustody(clusterID chain.Hash, statuses []*protocol.KeyStatus) (result c
 		if latest := status.Claims.Latest; latest.GetSequence() > latestSequence {
 			latestSequence, result.isClaimedElsewhere = latest.Sequence, isForeign(latest)
 		}
+		if claim := status.Migration.Claim; claim != nil && claim.ClusterID != clusterID {
+			signedSequence = max(signedSequence, claim.Sequence)
+		}
+		if previous := status.Claims.Previous; previous != nil && previous.ClusterID != clusterID && status.Power > 0 {
+			result.arrivalHeight = max(result.arrivalHeight, status.Claims.EffectiveHeight)
+		}
 		if handover := status.Migration.Handover; handover != nil {
 			handoverSequence = max(handoverSequence, handover.Claim.GetSequence())
 		}
 	}
 	result.isArriving = handoverSequence > latestSequence || latestSequence > 0 && !result.isClaimedElsewhere
+	result.hasHandover = handoverSequence >= max(latestSequence, 1)
+	result.isSignedAway = result.isArriving && handoverSequence <= latestSequence && signedSequence > latestSequence
 	return result
 }

@@ -161,7 +161,7 @@ func diagnoseAttachment(replica string, attachment privval.AttachmentStatus) Pro
 
 func diagnoseKey(key KeyReport) []Problem {
 	switch {
-	case key.Leaving:
+	case key.Leaving || key.isAboutToArrive:
 		return []Problem{{
 			Severity: SeverityNotice, Summary: "migration in progress",
 			Remedy: "Keep this cluster running, and repeat `haltsafe key migrate` or `export` if it has not succeeded.",
@@ -184,6 +184,13 @@ func diagnoseKey(key KeyReport) []Problem {
 	problems := diagnoseFences(key)
 	if problem := diagnoseNodes(key); problem.Summary != "" {
 		problems = append(problems, problem)
+	}
+	if key.isSignedAway {
+		problems = append(problems, Problem{
+			Severity: SeverityNotice, Summary: "migration in progress; in a halt, other validators' migrations may wait for it",
+			Remedy: "Repeat `haltsafe key migrate` if it has failed. If its target is lost, run `haltsafe signer recover` " +
+				"with the target's home.",
+		})
 	}
 	return problems
 }

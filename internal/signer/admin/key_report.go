@@ -60,6 +60,11 @@ type KeyReport struct {
 	// hasPendingClaim means that the claim of a migration is signed, and can still commit.
 	hasPendingClaim bool
 	awaitsStake     bool
+	// isSignedAway also covers a claim that only some replicas have signed, but only at its source.
+	isSignedAway bool
+	// isAboutToArrive means that the source of a live migration signs its last heights, and hasJustArrived that the key
+	// may have had no vote to sign here yet.
+	isAboutToArrive, hasJustArrived bool
 }
 
 func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protocol.KeyStatus) KeyReport {
@@ -112,7 +117,12 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	}
 	// An unfenced witness signs together with a key holder, even if that is unreachable from here.
 	report.CanSign = holderCount > 0 || isWitnessUnfenced && !hasEveryHolder && isEveryHolderFenced && !isGone
-	report.Signing = report.CanSign && report.NodeCount > 0 && chainHeight <= report.HighWaterMark.Height+maxMarkLag
+	report.isSignedAway = custody.isSignedAway
+	report.isAboutToArrive = custody.isArriving && chainHeight < custody.arrivalHeight && !custody.hasHandover &&
+		!report.Halted && report.NodeCount > 0
+	report.hasJustArrived = custody.arrivalHeight > 0 && chainHeight <= custody.arrivalHeight+maxMarkLag
+	report.Signing = report.CanSign && report.NodeCount > 0 &&
+		(chainHeight <= report.HighWaterMark.Height+maxMarkLag || report.hasJustArrived)
 	report.Signing = report.Signing && !report.MayBeIsolated
 	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
 	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
@@ -210,7 +220,8 @@ func (r *KeyReport) applyActivity(all replies) {
 		}
 	}
 	// The mark does not trail a node that is catching up.
-	if !r.Stock && !r.Halted && r.hasEveryKeyHolder && min(uptime, latest.SignatureAge) > maxSignatureAge {
+	if !r.Stock && !r.Halted && !r.hasJustArrived && r.hasEveryKeyHolder &&
+		min(uptime, latest.SignatureAge) > maxSignatureAge {
 		r.Signing = false
 	}
 	if latest.Refusal != "" && latest.SignatureAge > max(latest.RefusalAge, signatureLifetime) {

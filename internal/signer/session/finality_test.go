@@ -66,18 +66,43 @@ func TestAttestersKeepPendingClaimThroughLiveMigration(t *testing.T) {
 	requireStaysFenced(t, first)
 }
 
-func TestAttesterThatHasSignedItsMigrationStoresNoClaim(t *testing.T) {
+// startBlockedHandover returns a halt in which the first validator's handover to target waits for the second validator.
+// That has signed its migration to next, which its node does not reach.
+func startBlockedHandover(t *testing.T) (network *network, target, next *signertest.Cluster) {
 	network, first := startLiveNetwork(t, 1)
-	target := network.addConnectedTarget("target", 1, first)
+	target = network.addConnectedTarget("target", 1, first)
 	network.nodes[3].isDown = true
 	attester := network.nodes[1]
-	next := network.addConnectedTarget("next", 1, attester)
+	next = network.addConnectedTarget("next", 1, attester)
 	network.runMigrationStep(attester.cluster, next, allOrders)
 	require.Len(t, network.claims, 1, "the node submits the claim without the administrator")
+	attester.restart(attester.cluster.Replicas...)
 	network.requireMigrationWaits(first.cluster, target, "to store the claim")
+	return network, target, next
+}
 
-	network.runMigrationUntilTargetSigns(attester.cluster, next)
+func TestAttesterThatHasSignedItsMigrationStoresNoClaim(t *testing.T) {
+	network, target, next := startBlockedHandover(t)
+	first, attester := network.nodes[0], network.nodes[1]
+	require.True(t, attester.GetStatus().Ready, "the key does not retire while its target is unreachable")
+
+	// Nobody repeats the attester's command.
+	attester.connect(next.Replicas...)
 	network.runMigrationUntilTargetSigns(first.cluster, target)
+	network.runUntilReady(attester)
+	require.Equal(t, 4, network.commitBlocks(4))
+}
+
+func TestLostTargetOfSignedMigrationIsReplacedDuringAnotherHandover(t *testing.T) {
+	network, target, lost := startBlockedHandover(t)
+	first, attester := network.nodes[0], network.nodes[1]
+	spare := network.addConnectedTarget("spare", 3, attester)
+	spare.OrderTakeOver(lost)
+	network.runMigrationUntilTargetSigns(first.cluster, target)
+	network.runUntil(func() bool { return spare.GetStatuses(attester.key)[2].Fence.Command != "" })
+	spare.ConfirmMoved(lost)
+	network.runUntilReady(attester)
+	require.Equal(t, 2, network.commitBlocks(2))
 }
 
 func TestHaltedMigrationNeedsTargetThatFollowsChain(t *testing.T) {

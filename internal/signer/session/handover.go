@@ -1,18 +1,41 @@
 package session
 
 import (
+	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
+
+// blockingTimeout is how long another validator's handover may wait for the key before its own begins. Until then,
+// other attesters may suffice.
+const blockingTimeout = 2 * time.Second
 
 // handoverRelay finishes a migration in which the source has retired during a halt. From then on the
 // key cannot sign until the target does, so the rest must not wait for the administrator.
 type handoverRelay struct {
 	*base.Context
 	nextRelay, nextUpload time.Duration
+	// firstUnstored and lastUnstored are the times of the attestations, at unstoredHeight, that have not stored the claim
+	// of a handover.
+	unstoredHeight              int64
+	firstUnstored, lastUnstored time.Duration
+}
+
+func (r *handoverRelay) observeAttestation(attestation *protocol.Attestation) {
+	isUnstored := func(claim protocol.PendingClaim) bool {
+		return claim.Sequence > 0 && claim.AskedHeight == protocol.NotStored
+	}
+	if !slices.ContainsFunc(attestation.Pending, isUnstored) {
+		return
+	}
+	if r.unstoredHeight != r.GetHeight() {
+		r.unstoredHeight, r.firstUnstored = r.GetHeight(), r.Now
+	}
+	r.lastUnstored = r.Now
 }
 
 func (r *handoverRelay) relayCommands() {
@@ -21,28 +44,51 @@ func (r *handoverRelay) relayCommands() {
 	}
 	claims := migration.GetEntryInForce(r.GetClaims(), r.GetHeight())
 	claim := migration.FindHandoverClaim(r.ListStatuses(), claims.Latest)
+	if claim == nil && claims.Latest != nil {
+		claim = r.findInterruptedMigration(claims.Latest)
+	}
 	if claim == nil || !r.TryRepeat(&r.nextRelay, base.RetryInterval) {
 		return
 	}
-	var source, target base.Cluster
-	for _, cluster := range r.Clusters {
-		switch cluster.GetIdentity().ClusterID {
-		case claims.Latest.ClusterID:
-			source = cluster
-		case claim.ClusterID:
-			target = cluster
-		}
-	}
-	for _, cluster := range r.Clusters {
-		isReplacement := func(status *protocol.KeyStatus) bool { return status.LostClusterID == claim.ClusterID }
-		if cluster.GetIdentity().ClusterID != claims.Latest.ClusterID && cluster.HasMajority(isReplacement) {
-			target = cluster
-		}
-	}
+	source, target := r.findClusters(claims.Latest, claim)
 	step := migration.PlanHandover(source.ListStatuses(), target.ListStatuses(), claims, claim)
 	r.uploadPosition(target)
 	r.sendCommands(source, step.Source)
 	r.sendCommands(target, step.Target)
+}
+
+// findInterruptedMigration returns the signed successor of inForce if its handover must begin without the
+// administrator, or nil. A source that has signed it stores no other validator's claim, and a cluster that replaces
+// its lost target needs the handover too.
+func (r *handoverRelay) findInterruptedMigration(inForce *chain.Claim) *chain.Claim {
+	claim, latest := migration.FindSignedClaim(r.ListStatuses(), inForce), r.GetClaims().Latest
+	if claim == nil || latest != inForce && !latest.HasSameContent(claim) {
+		return nil
+	}
+	_, target := r.findClusters(inForce, claim)
+	hasVerifiedHeight := func(status *protocol.KeyStatus) bool { return status.ProvenHeight >= r.GetHeight() }
+	if len(target) == 0 || !target.HasMajority(hasVerifiedHeight) {
+		return nil
+	}
+	isBlocking := r.unstoredHeight == r.GetHeight() && r.lastUnstored-r.firstUnstored >= blockingTimeout
+	if !isBlocking && target.GetIdentity().ClusterID == claim.ClusterID {
+		return nil
+	}
+	return claim
+}
+
+// findClusters returns the connected replicas of a migration's source, and of its target or that one's replacement.
+func (r *handoverRelay) findClusters(inForce, claim *chain.Claim) (source, target base.Cluster) {
+	isReplacement := func(status *protocol.KeyStatus) bool { return status.LostClusterID == claim.ClusterID }
+	for _, cluster := range r.Clusters {
+		switch id := cluster.GetIdentity().ClusterID; {
+		case id == inForce.ClusterID:
+			source = cluster
+		case id == claim.ClusterID && target == nil || cluster.HasMajority(isReplacement):
+			target = cluster
+		}
+	}
+	return source, target
 }
 
 // uploadPosition gives the target the certificates behind the mark and the lock that it inherits. After a power

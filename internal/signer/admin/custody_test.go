@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func TestKeyIsSigningBeforeFirstVoteAfterMigration(t *testing.T) {
+	isSigning := func(previousCluster chain.Hash, height, power int64) bool {
+		contents, all := newHealthyCluster(1)
+		for _, reply := range all {
+			status := reply.status.Keys[0]
+			reply.status.Uptime, status.Height, status.Power = time.Hour, height, power
+			status.Claims = chain.ClaimEntry{
+				Previous: &chain.Claim{Sequence: 1, ClusterID: previousCluster}, Latest: &chain.Claim{Sequence: 2},
+				EffectiveHeight: 100,
+			}
+		}
+		return newStatus(contents, all).Keys[0].Signing
+	}
+	require.True(t, isSigning(chain.Hash{1}, 100, 1))
+	require.False(t, isSigning(chain.Hash{1}, 101+maxMarkLag, 1), "its nodes have had time to ask")
+	require.False(t, isSigning(chain.Hash{1}, 100, 0), "the key is jailed")
+	require.False(t, isSigning(chain.Hash{}, 100, 1), "the key has not migrated")
+}
+
+func TestSourceReportsInterruptedMigration(t *testing.T) {
+	diagnoseAtSequence := func(sequence uint64) []Problem {
+		return diagnoseKey(reportKey(func(status *protocol.KeyStatus) {
+			status.Claims.Latest = &chain.Claim{Sequence: sequence}
+			if status.Replica.Index == 1 {
+				status.Migration.Claim = &chain.Claim{Sequence: 2, ClusterID: chain.Hash{1}}
+			}
+		}))
+	}
+	require.Len(t, diagnoseAtSequence(1), 1)
+	require.Contains(t, diagnoseAtSequence(1)[0].Remedy, "Repeat `haltsafe key migrate`")
+	require.Empty(t, diagnoseAtSequence(2), "the cluster's own claim has won")
+}
+
+func TestTargetReportsNoOutageWhileSourceSignsLastHeights(t *testing.T) {
+	for isHalted, expected := range map[bool]Severity{false: SeverityNotice, true: SeverityCritical} {
+		report := reportKey(func(status *protocol.KeyStatus) {
+			setForeignClaim(status)
+			status.Power, status.Halted = 1, isHalted
+			status.Claims = chain.ClaimEntry{
+				Previous: status.Claims.Latest, Latest: &chain.Claim{Sequence: 2}, EffectiveHeight: status.Height + 1,
+			}
+		})
+		require.Equal(t, expected, diagnoseKey(report)[0].Severity)
+	}
+}
