@@ -11,5 +11,4 @@
 
 **Tests:** `TestKeySignsNoOldHeightAfterReset` (real binary).
 
-**Cost and alternatives:** If every copy of the registry dates from before the reset, and all logs are lost, nothing knows of the old
-heights.
+**Cost and alternatives:** This missed [stopped replicas and earlier registries](bug-reset-pinned-without-marks.md).

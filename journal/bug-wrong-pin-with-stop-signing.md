@@ -1,11 +1,20 @@
-# A wrong pin with `--stop-signing` cannot be undone
+# A wrong pin with `--stop-signing` could not be undone
 
-**Found by:** an earlier check of the promises, which called it unavoidable. A model that wrote none of the signer reproduced it.
+**Found by:** an earlier check of the promises, which called it unavoidable. A model that wrote none of the signer
+reproduced it.
 
-**Symptom:** After the pin is corrected, the key counts as restored, and a chain that needs it stays halted.
+**Symptom:** After the pin was corrected, the key counted as restored, and a chain that needed it stayed halted.
 
-**Cause:** The flag declares a relaunch, so the replicas discard the former chain's locks and claims.
+**Cause:** The flag declares a relaunch, so the replicas discarded the former chain's locks, certificates and pending
+claims.
 
-**Still open.** No fix was attempted. Keeping that state under the former genesis hash would allow an undo, and changes the log's format.
+**Fix:** The log keeps that state under its genesis hash. A pin of that genesis brings it back, with every slot closed
+that was used meanwhile. Evidence of a restore drops it.
 
-**Test:** `test/known/wrong_pin.py`, an expected failure.
+The registry's marks now hold fenced rounds. They had been rounded up by two heights, which would have closed the halted
+height.
+
+**Test:** `TestPinOfFormerGenesisRestoresLockAndKeepsLaterMark`, `TestChainResumesAfterWrongPinOfKeyThatItNeeds` (real
+binary).
+
+**Cost:** Each replaced genesis adds one copy of its keys' records to every snapshot.

@@ -19,7 +19,7 @@ import (
 
 func newSignerPinCommand() *cobra.Command {
 	var genesisSource, chainID, nodeURL, headerHash, proxyApp string
-	var height int64
+	var height, formerHeight int64
 	command := &cobra.Command{
 		Use:   "pin",
 		Short: "Set the genesis or header from which the replicas verify a chain",
@@ -48,8 +48,12 @@ func newSignerPinCommand() *cobra.Command {
 		if nodeURL != "" {
 			root, err = fetchTrustRoot(command.Context(), state, nodeURL, height, headerHash)
 		}
+		options := admin.PinOptions{MayStopSigning: *mayStopSigning}
+		if command.Flags().Changed("former-height") {
+			options.FormerHeight = &formerHeight
+		}
 		if err == nil {
-			err = cluster.PinTrustRoot(command.Context(), genesis.ChainID, root, *mayStopSigning)
+			err = cluster.PinTrustRoot(command.Context(), genesis.ChainID, root, options)
 		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "The replicas verify chain %s with genesis hash %v from height %d.\n",
@@ -64,6 +68,8 @@ func newSignerPinCommand() *cobra.Command {
 	command.Flags().StringVar(&headerHash, "header-hash", "", "hash of the header")
 	command.Flags().StringVar(&proxyApp, "proxy-app", "",
 		"tcp:// or unix:// address of an empty external application whose InitChain changes the validators or parameters")
+	command.Flags().Int64Var(&formerHeight, "former-height", 0,
+		"height of the last block of the genesis that this pin replaces, for keys whose records are incomplete")
 	command.MarkFlagsRequiredTogether("node", "height", "header-hash")
 	return command
 }

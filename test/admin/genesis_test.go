@@ -83,7 +83,7 @@ func TestReplicasRefuseWrongPinUntilItIsCorrected(t *testing.T) {
 	d := startDeployment(t, blockingPower)
 	d.Run(`sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json`)
 	d.pinWhileStopped("draft.json")
-	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis draft.json", "discards the keys' locks and claims")
+	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis draft.json", "stops the keys on their current chain")
 	d.pinGenesis("main")
 	d.waitForPrecommit()
 }

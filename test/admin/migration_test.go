@@ -47,18 +47,8 @@ func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
 
 // resetChain returns a chain at height 5, whose ID the key has used up to height 40.
 func resetChain(t *testing.T) *deployment {
-	d := launchWithImportedKey(t, minorPower)
-	d.startCluster("next", "a")
-	d.waitForHeight(40)
-	d.replaceGenesis()
-	// The outsider's key must start the chain again, so it forgets its record.
-	d.stop("outside/a")
-	d.Run("rm -r outside/a/data *.outside")
-	d.start("outside/a")
-	d.Run(`for home in main outside; do
-		haltsafe signer pin --home $home/admin --genesis genesis.json --stop-signing
-	done`)
-	d.waitForOutput("haltsafe signer confirm-launch --home outside/admin --genesis genesis.json", "can start")
+	d, _ := stopChainForReset(t)
+	d.Run(pinReset + "$ADMIN")
 	d.start("outsider", "primary")
 	d.waitForHeight(5)
 	return d

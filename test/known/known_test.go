@@ -36,11 +36,11 @@ var expectedFailures = map[string]expectedFailure{
 	"former_passphrase.py":               {symptom: `the former passphrase signed with the later key`},
 	"renamed_home.py":                    {symptom: `the record is intact`},
 	"replayed_results.py":                {symptom: `block_results refuses [1-6] of`},
+	"reset_without_record.py":            {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"rotation_at_bare_quorum.py":         {symptom: `the chain halted until the fourth validator returned`},
 	"silent_replica.py":                  {symptom: `with a and w running, the key missed heights`, isRace: true},
 	"slash_of_later_stake.py":            {symptom: `the unbonding is 4750000 after the slash`},
 	"new_majority_validator.py":          {symptom: `the chain halted until the last 0.9% returned`, isRace: true},
-	"recovery_after_offline_pin.py":      {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"stock_copy_of_earlier_release.py":   {symptom: `votes with two timestamps: `, isRace: true},
 	"export_after_truncation.py":         {symptom: `the export omits the transfer`},
 	"recovery_to_source.py":              {symptom: `the chain stays halted; .* third cluster resumes it: True`},
@@ -59,7 +59,6 @@ var expectedFailures = map[string]expectedFailure{
 	"lost_source_and_target.py":          {symptom: `the chain stays halted after signer recover`},
 	"stock_expired_lease.py":             {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_old_cluster.py":               {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
-	"wrong_pin.py":                       {symptom: `no block within 30 s of the corrected pin; the record is restored`},
 }
 
 func TestKnownIssuesShow(t *testing.T) {

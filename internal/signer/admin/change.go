@@ -23,6 +23,8 @@ type change struct {
 	generatedKeys []protocol.Key
 	// resumedKeys were drawn by a command that was interrupted, and so start like imported keys.
 	resumedKeys []protocol.Key
+	// stopped is nil unless the change goes to the homes of stopped replicas.
+	stopped stoppedReplicas
 }
 
 // applyChange lets edit fill a change from the cluster's current registry, under lockCluster, and delivers it: to
@@ -49,6 +51,7 @@ func (a *Admin) applyChange(ctx context.Context, edit func(current *registry.Reg
 		return err
 	}
 	next := a.newChange()
+	next.stopped = stopped
 	if err := edit(a.GetRegistry(), next); err != nil {
 		return err
 	}

@@ -141,7 +141,7 @@ func listChainCommands() map[string]func(c *testCluster) testCommand {
 		"pin": func(*testCluster) testCommand {
 			root := proof.TrustRoot{GenesisHash: chain.Hash{1}, Height: 1, Hash: chain.Hash{2}}
 			return testCommand{
-				run:       func(ctx context.Context, a *Admin) error { return a.PinTrustRoot(ctx, "demo-3", root, false) },
+				run:       func(ctx context.Context, a *Admin) error { return a.PinTrustRoot(ctx, "demo-3", root, PinOptions{}) },
 				isApplied: func(contents *registry.Registry) bool { return contents.TrustRoots["demo-3"].Revision > 0 },
 			}
 		},

@@ -82,6 +82,13 @@ func copyKeys(
 			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and the source %v, "+
 				"so nothing was changed: correct it with `haltsafe signer pin`", pinned.GenesisHash, key.ChainID, root.GenesisHash)
 		}
+		// A pin closes the former slots only of the keys that its cluster has.
+		copied, isCopied := target.GetRegistry().Keys[key.ID()]
+		if found && isPinned && pinned.GenesisHash != root.GenesisHash && (!isCopied || copied.Removed) {
+			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and key %q may have signed for %v, "+
+				"so nothing was changed: recover it to a cluster without a pin of that chain, and run `haltsafe signer pin` there",
+				pinned.GenesisHash, key.ChainID, key.Name, root.GenesisHash)
+		}
 		// With the target's revision, a later root of the same genesis replaces its own.
 		if pinned.TrustRoot = root.TrustRoot; found {
 			roots.TrustRoots[key.ChainID] = pinned

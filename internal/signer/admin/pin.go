@@ -12,14 +12,23 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
+// PinOptions are the operator's statements about a pin of another genesis.
+type PinOptions struct {
+	MayStopSigning bool
+	// FormerHeight, if set, is that of the last block of the former genesis. Zero says that no key has signed for it.
+	FormerHeight *int64
+}
+
 // PinTrustRoot makes the replicas verify chainID from root. Marks stay, because a vote does not name its genesis: after
-// a reset under the same chain ID, a key is silent up to its mark. That is refused unless mayStopSigning is set: here
+// a reset under the same chain ID, a key is silent up to its mark. That is refused unless MayStopSigning is set: here
 // for the running replicas, and by a stopped replica when it starts.
-func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.TrustRoot, mayStopSigning bool) error {
-	isReset := false
+func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.TrustRoot, options PinOptions) error {
+	if err := options.validate(); err != nil {
+		return err
+	}
+	mayStopSigning := options.MayStopSigning
 	err := a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		existing, found := current.TrustRoots[chainID]
-		isReset = found && mayStopSigning && existing.GenesisHash != root.GenesisHash
 		// A replica that has missed a reset must still follow it after a later pin of a header.
 		allowsReset := mayStopSigning || existing.AllowsReset && existing.GenesisHash == root.GenesisHash
 		pinned := registry.TrustRoot{Revision: existing.Revision, AllowsReset: allowsReset, TrustRoot: root}
@@ -32,28 +41,23 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 				return err
 			}
 		}
-		if !found || allowsReset {
+		if !found {
 			return nil
 		}
-		keys := slices.DeleteFunc(current.ListKeys(), func(key registry.Key) bool { return key.ChainID != chainID })
-		return a.checkSignedGenesis(ctx, keys, root.GenesisHash)
+		keys := listNativeKeys(current, chainID)
+		statuses, err := a.readMarks(ctx, keys, next.stopped)
+		if err == nil && !allowsReset && next.stopped == nil {
+			err = checkSignedGenesis(keys, statuses, root.GenesisHash)
+		}
+		if err != nil {
+			return err
+		}
+		return next.closeFormerSlots(keys, statuses, existing, root.GenesisHash, options.FormerHeight)
 	})
-	if err != nil || !isReset {
+	if err != nil || !mayStopSigning {
 		return err
 	}
-	// The replicas do this too, but a backup may follow at once.
-	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
-		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-		defer cancel()
-		for id, statuses := range a.readStatuses(ctx, current.ListKeys()...) {
-			key := current.Keys[id]
-			mark := newKeyReport(key, current.Cluster, statuses).GetMarkAbove(root.Height)
-			if key.ChainID == chainID && !key.Stock && mark.Height > 0 {
-				next.Marks[id] = mark
-			}
-		}
-		return nil
-	})
+	return a.saveMarksAboveChain(ctx, chainID)
 }
 
 // checkOtherChainsAreIdle returns an error if the restart of all replicas would stop a key of another chain.
@@ -73,17 +77,16 @@ func (a *Admin) checkOtherChainsAreIdle(ctx context.Context, current *registry.R
 
 // checkSignedGenesis returns an error if a running replica would refuse a pin of genesisHash. The registry cannot
 // decide that, because it may hold a refused pin.
-func (a *Admin) checkSignedGenesis(ctx context.Context, keys []registry.Key, genesisHash chain.Hash) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	statuses := a.readStatuses(ctx, keys...)
+func checkSignedGenesis(
+	keys []registry.Key, statuses map[protocol.KeyID][]*protocol.KeyStatus, genesisHash chain.Hash,
+) error {
 	for _, key := range keys {
 		for _, status := range statuses[key.ID()] {
 			if status.HighWaterMark.Height > 1 && !status.GenesisHash.IsZero() && status.GenesisHash != genesisHash {
 				// An imported mark, or one from before the first pin, may belong to either genesis.
 				return fmt.Errorf("the file has genesis hash %v, but the replicas have %v for chain %q, "+
 					"and key %q has signed up to height %d and can never sign those heights again\n"+
-					"compare the file with the nodes' first: --stop-signing discards the keys' locks and claims\n"+
+					"compare the file with the nodes' first: --stop-signing stops the keys on their current chain\n"+
 					"if the earlier pin was wrong, repeat with --stop-signing: the key continues above that height\n"+
 					"if the chain was reset, relaunch under a new chain ID with `haltsafe key reuse`, "+
 					"or generate new keys and repeat with --stop-signing",

@@ -158,6 +158,12 @@ func (h ProtectionState) Merge(other ProtectionState) ProtectionState {
 	return h
 }
 
+// WithoutLock returns the closed slots, which hold for every genesis with the key's chain ID.
+func (h ProtectionState) WithoutLock() ProtectionState {
+	h.Lock, h.FencedRounds.LockUnknown = Lock{}, false
+	return h
+}
+
 // GetMarkAbove returns a mark that closes the state's slots and fenced rounds above height, or zero if it has none.
 func (h ProtectionState) GetMarkAbove(height int64) chain.Position {
 	switch fencedHeight := h.FencedRounds.Height; {

@@ -99,6 +99,8 @@ type KeyStatus struct {
 	BlockedByPendingClaim bool `json:"promised,omitempty"`
 	// Machines are the identities that this replica has seen unfenced, until a claim lists machines.
 	Machines Machines `json:"machines,omitzero"`
+	// HasFinalMark means that the record covers all that the key has signed. Nodes do not get it.
+	HasFinalMark bool `json:"has_final_mark,omitempty"`
 	// Starting means that the log does not hold this process yet.
 	Starting bool `json:"starting,omitempty"`
 	// Retired means that the key has been given up under the claim in force.

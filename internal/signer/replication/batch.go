@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
@@ -18,6 +19,7 @@ type batch struct {
 	certificates    []protocol.ChainCertificate
 	attesterUpdates []attesterUpdate
 	trustRoots      []*chainState
+	hasFormerStates bool
 	callbacks       []func()
 }
 
@@ -99,7 +101,7 @@ func (r *Replica) TakeBatch() []byte {
 	if !r.HasBatch() {
 		return nil
 	}
-	return r.encodeBatch(r.startWrite())
+	return r.marshalBatch(encodeBatch(r.startWrite()))
 }
 
 // TakeSnapshot is TakeBatch, except that the record replaces all earlier ones, and that it returns nil
@@ -108,20 +110,24 @@ func (r *Replica) TakeSnapshot() []byte {
 	if r.inFlight != nil {
 		return nil
 	}
-	r.startWrite()
+	r.startWrite().hasFormerStates = true
+	return r.marshalBatch(r.encodeSnapshot())
+}
+
+func (s *logState) encodeSnapshot() *signerpb.LogBatch {
 	snapshot := &batch{}
-	for _, id := range sortKeys(r.records) {
-		snapshot.keys = append(snapshot.keys, r.records[id])
+	for _, id := range sortKeys(s.records) {
+		snapshot.keys = append(snapshot.keys, s.records[id])
 	}
-	for _, id := range sortKeys(r.chains) {
-		state := r.chains[id]
+	for _, id := range sortKeys(s.chains) {
+		state := s.chains[id]
 		for _, certificate := range state.listCertificates() {
 			snapshot.addCertificate(protocol.ChainCertificate{ChainID: id, Certificate: certificate})
 		}
 		snapshot.addAttesterUpdate(id, state.Export())
 		snapshot.addTrustRoot(state)
 	}
-	return r.encodeBatch(snapshot)
+	return encodeBatch(snapshot)
 }
 
 func (r *Replica) startWrite() *batch {

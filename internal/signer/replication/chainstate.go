@@ -42,11 +42,11 @@ type chainState struct {
 	nextUploadRequest      time.Duration
 }
 
-func (r *Replica) getChain(id string) *chainState {
-	state := r.chains[id]
+func (s *logState) getChain(id string) *chainState {
+	state := s.chains[id]
 	if state == nil {
 		state = &chainState{id: id, verifier: newChainVerifier(id)}
-		r.chains[id] = state
+		s.chains[id] = state
 	}
 	return state
 }

@@ -46,11 +46,11 @@ type keyState struct {
 }
 
 // getRecord returns the state of a key, and creates one with an unknown past if there is none.
-func (r *Replica) getRecord(id protocol.KeyID) *keyState {
-	key := r.records[id]
+func (s *logState) getRecord(id protocol.KeyID) *keyState {
+	key := s.records[id]
 	if key == nil {
-		key = &keyState{id: id, KeyState: safety.NewKeyState(&r.process, id)}
-		r.records[id] = key
+		key = &keyState{id: id, KeyState: safety.NewKeyState(s.owner, id)}
+		s.records[id] = key
 	}
 	return key
 }

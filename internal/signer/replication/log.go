@@ -13,7 +13,20 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
+
+// logState is what a snapshot holds.
+type logState struct {
+	owner *safety.Process
+	// records has every key that the log knows.
+	records map[protocol.KeyID]*keyState
+	chains  map[string]*chainState
+}
+
+func newLogState(owner *safety.Process) logState {
+	return logState{owner: owner, records: map[protocol.KeyID]*keyState{}, chains: map[string]*chainState{}}
+}
 
 // EncodeNewKeys returns the log record that marks keys as intact. It is only for keys that have just
 // been generated, while no replica runs.
@@ -29,8 +42,17 @@ func sortKeys[Key cmp.Ordered, Value any](values map[Key]Value) []Key {
 	return slices.Sorted(maps.Keys(values))
 }
 
-func (r *Replica) encodeBatch(batch *batch) []byte {
-	wire := &signerpb.LogBatch{Version: protocol.LogVersion, StartCount: r.process.Member.Incarnation.Counter}
+// marshalBatch completes the record of the write in flight.
+func (r *Replica) marshalBatch(wire *signerpb.LogBatch) []byte {
+	wire.Version, wire.StartCount = protocol.LogVersion, r.process.Member.Incarnation.Counter
+	if r.inFlight.hasFormerStates {
+		wire.Former = r.encodeFormerStates()
+	}
+	return chain.MustMarshal(wire)
+}
+
+func encodeBatch(batch *batch) *signerpb.LogBatch {
+	wire := &signerpb.LogBatch{}
 	// The keys of a burst vote alike, so neighbors share one wire message.
 	votes, issued := make([]signerpb.LogVote, len(batch.votes)), make([]signerpb.LogIssued, len(batch.issued))
 	wire.Votes, wire.Issued = make([]*signerpb.LogVote, len(votes)), make([]*signerpb.LogIssued, len(issued))
@@ -67,7 +89,7 @@ func (r *Replica) encodeBatch(batch *batch) []byte {
 			&signerpb.LogMemory{ChainId: update.chainID, Memory: protocol.EncodeJSON(update.record)},
 		)
 	}
-	return chain.MustMarshal(wire)
+	return wire
 }
 
 func encodeKey(key *keyState, attachments *protocol.AttachmentTable) *signerpb.LogKey {
@@ -82,7 +104,7 @@ func (r *Replica) replayLog(records [][]byte) error {
 	for index, record := range records {
 		wire, err := protocol.DecodeLogBatch(record)
 		if err == nil {
-			err = errors.Join(r.replayKeys(wire), r.replayChains(wire))
+			err = errors.Join(r.replayKeys(wire), r.replayChains(wire), r.replayFormerStates(wire))
 		}
 		if err != nil {
 			return fmt.Errorf("log record %d: %w", index, err)
@@ -93,22 +115,22 @@ func (r *Replica) replayLog(records [][]byte) error {
 	return nil
 }
 
-func (r *Replica) replayKeys(wire *signerpb.LogBatch) error {
-	for _, vote := range wire.Votes {
-		if err := r.getRecord(protocol.KeyID(vote.GetKey())).ReplayVote(vote); err != nil {
+func (s *logState) replayKeys(wire *signerpb.LogBatch) error {
+	for _, vote := range wire.GetVotes() {
+		if err := s.getRecord(protocol.KeyID(vote.GetKey())).ReplayVote(vote); err != nil {
 			return err
 		}
 	}
-	for _, issued := range wire.Issued {
+	for _, issued := range wire.GetIssued() {
 		position, err := chain.PositionFromProto(issued.GetPosition())
 		if err != nil {
 			return err
 		}
-		r.getRecord(protocol.KeyID(issued.GetKey())).ReplayIssued(position)
+		s.getRecord(protocol.KeyID(issued.GetKey())).ReplayIssued(position)
 	}
-	attachments := &protocol.AttachmentTable{Values: wire.Shared}
-	for _, state := range wire.Keys {
-		key := r.getRecord(protocol.KeyID(state.GetKey()))
+	attachments := &protocol.AttachmentTable{Values: wire.GetShared()}
+	for _, state := range wire.GetKeys() {
+		key := s.getRecord(protocol.KeyID(state.GetKey()))
 		if err := errors.Join(key.ReplayState(state), key.ReplayAttachments(attachments, state.Attachments)); err != nil {
 			return err
 		}
@@ -118,29 +140,29 @@ func (r *Replica) replayKeys(wire *signerpb.LogBatch) error {
 	return nil
 }
 
-func (r *Replica) replayChains(wire *signerpb.LogBatch) error {
-	for _, entry := range wire.Certificates {
+func (s *logState) replayChains(wire *signerpb.LogBatch) error {
+	for _, entry := range wire.GetCertificates() {
 		certificate, err := protocol.CertificateFromProto(entry)
 		if err != nil {
 			return err
 		}
-		r.getChain(certificate.ChainID).certificates[certificate.Kind] = certificate.Certificate
+		s.getChain(certificate.ChainID).certificates[certificate.Kind] = certificate.Certificate
 	}
-	for _, entry := range wire.Memories {
+	for _, entry := range wire.GetMemories() {
 		var change protocol.AttesterRecord
 		if err := json.Unmarshal(entry.GetMemory(), &change); err != nil {
 			return err
 		}
-		state := r.getChain(entry.GetChainId())
+		state := s.getChain(entry.GetChainId())
 		state.StoreChallenge(change)
 		state.TakeUnsaved()
 	}
-	for _, entry := range wire.TrustRoots {
+	for _, entry := range wire.GetTrustRoots() {
 		var root proof.TrustRoot
 		if err := json.Unmarshal(entry.GetRoot(), &root); err != nil {
 			return err
 		}
-		r.getChain(entry.GetChainId()).root = root
+		s.getChain(entry.GetChainId()).root = root
 	}
 	return nil
 }

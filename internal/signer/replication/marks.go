@@ -3,7 +3,6 @@ package replication
 import (
 	"fmt"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -12,42 +11,60 @@ import (
 // that was reset has, so the configuration holds such marks too.
 
 // GetMarksAboveChain returns the marks that the configuration must hold.
-func (r *Replica) GetMarksAboveChain() map[protocol.KeyID]chain.Position {
-	marks := map[protocol.KeyID]chain.Position{}
+func (r *Replica) GetMarksAboveChain() map[protocol.KeyID]protocol.ProtectionState {
+	marks := map[protocol.KeyID]protocol.ProtectionState{}
 	for _, key := range r.activeKeys {
-		if mark := key.getMarkAboveChain(); !key.Stock && mark.Height > 0 {
-			marks[key.id] = mark
+		if !key.Stock && key.hasMarkAboveChain() {
+			marks[key.id] = key.GetProtectionState().WithoutLock()
 		}
 	}
 	return marks
 }
 
-func (k *keyState) getMarkAboveChain() chain.Position {
+func (k *keyState) hasMarkAboveChain() bool {
 	height := max(k.chain.root.Height, k.chain.certificates[protocol.KindCommit].Height+1)
-	return k.GetProtectionState().GetMarkAbove(height)
+	return k.GetProtectionState().GetMarkAbove(height).Height > 0
 }
 
 // SetMinimumMarks raises the marks of native keys, also of those that are added later, to the configured ones.
-func (r *Replica) SetMinimumMarks(marks map[protocol.KeyID]chain.Position) {
+func (r *Replica) SetMinimumMarks(marks map[protocol.KeyID]protocol.ProtectionState) {
 	r.minimumMarks = marks
-	for id := range marks {
+	for id, mark := range marks {
 		if key := r.findKey(id); key != nil && !key.Stock {
-			r.applyMinimumMark(key)
+			r.closeSlots(key, mark)
 		}
 	}
 }
 
-func (r *Replica) applyMinimumMark(key *keyState) {
-	if mark := r.minimumMarks[key.id]; mark.Compare(key.GetHighWaterMark()) > 0 {
-		r.mustApply(key, safety.MarkRaised{Mark: mark})
+func (r *Replica) closeSlots(key *keyState, closed protocol.ProtectionState) {
+	closed = closed.WithoutLock()
+	if current := key.GetProtectionState(); current.Merge(closed) != current {
+		r.mustApply(key, safety.MarkRaised{Mark: closed.HighWaterMark, FencedRounds: closed.FencedRounds})
 	}
 }
 
 // initializeKey also has an imported mark copied to the configuration.
 func (r nativePolicy) initializeKey(key *keyState, command *protocol.Initialize) error {
 	err := r.apply(key, safety.Initialized{Initialize: command})
-	if key.getMarkAboveChain().Compare(r.minimumMarks[key.id]) > 0 {
+	if key.hasMarkAboveChain() && key.GetProtectionState().WithoutLock() != r.minimumMarks[key.id] {
 		r.emitEvent(key, EventTrustRoot, fmt.Sprintf("mark %v is above the trusted height", key.GetHighWaterMark()))
 	}
 	return err
+}
+
+// ReadMarks returns the ProtectionState, GenesisHash and HasFinalMark of each key in the log of a stopped replica.
+func ReadMarks(records [][]byte) (map[protocol.KeyID]*protocol.KeyStatus, error) {
+	r := &Replica{}
+	r.logState = newLogState(&r.process)
+	if err := r.replayLog(records); err != nil {
+		return nil, err
+	}
+	statuses := map[protocol.KeyID]*protocol.KeyStatus{}
+	for id, key := range r.records {
+		statuses[id] = &protocol.KeyStatus{
+			ProtectionState: key.GetProtectionState(), GenesisHash: key.GetGenesisHash(),
+			HasFinalMark: key.HasFinalMark(r.hasFormerRecord(id)),
+		}
+	}
+	return statuses, nil
 }

@@ -48,7 +48,7 @@ func (r nativePolicy) startKey(key *keyState) {
 	if key.chain.root.Height == 0 {
 		key.trustError = errUnpinned
 	}
-	r.applyMinimumMark(key)
+	r.closeSlots(key, r.minimumMarks[key.id])
 	key.verifier = &keyVerifier{key: key.Key, chain: key.chain.verifier}
 	key.publishView()
 	r.verifiers.Store(key.id, key.verifier)

@@ -60,13 +60,13 @@ type Replica struct {
 	operatorID chain.Hash
 	now        time.Duration
 
-	// records has every key that the log knows. activeKeys lists those that AddKey has described.
-	records      map[protocol.KeyID]*keyState
+	logState
+	formerStates []*formerState
+	// activeKeys lists the records that AddKey has described.
 	activeKeys   []*keyState
-	chains       map[string]*chainState
 	connections  map[ConnectionID][]*attachment
 	peers        []*peer
-	minimumMarks map[protocol.KeyID]chain.Position
+	minimumMarks map[protocol.KeyID]protocol.ProtectionState
 	// verifiers maps the ID of each active key of a Haltsafe chain to its *keyVerifier.
 	verifiers sync.Map
 
@@ -144,10 +144,9 @@ func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Repli
 		process:     newProcess(config),
 		operatorID:  config.OperatorID,
 		pending:     &batch{isRequired: true},
-		records:     map[protocol.KeyID]*keyState{},
-		chains:      map[string]*chainState{},
 		connections: map[ConnectionID][]*attachment{},
 	}
+	r.logState = newLogState(&r.process)
 	for index := range config.Count {
 		if index != config.Index {
 			r.peers = append(r.peers, newPeer(index))
@@ -159,6 +158,9 @@ func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Repli
 	r.process.Member.Incarnation.Counter++
 	for _, key := range r.records {
 		key.FinishReplay(restoreEvidence != "")
+	}
+	if restoreEvidence != "" {
+		r.formerStates = nil // A lost part of the log may have returned to one of them.
 	}
 	r.loadTrustRoots()
 	return r, nil
@@ -201,6 +203,10 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 	if len(r.activeKeys) == MaxKeys {
 		return fmt.Errorf("cluster has %d keys, which is the limit", MaxKeys)
 	}
+	closed := key.GetProtectionState()
+	if !description.Stock {
+		key = r.exchangeRecord(key, r.getChain(description.ChainID))
+	}
 	key.Key = description
 	key.policy = r.choosePolicy(description)
 	key.signer = signer
@@ -211,6 +217,7 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 		r.raiseTrustRoot(key.chain, proof.TrustRoot{GenesisHash: genesisHash})
 	}
 	key.Activate(description, &key.chain.Chain)
+	r.closeSlots(key, closed)
 	r.mustApply(key, safety.Started{})
 	key.policy.startKey(key)
 	return nil

@@ -45,6 +45,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	}
 	status := r.buildKeyStatus(key)
 	status.Missed = slices.Clone(key.missed)
+	status.HasFinalMark = key.HasFinalMark(r.hasFormerRecord(id))
 	carried := key.chain.GetCarriedClaims()
 	status.PendingDigest = carried.Digest
 	// A migration takes the list as a promise.

@@ -97,7 +97,7 @@ func (k *keyState) getUsedGenesisHash() chain.Hash {
 }
 
 // loadTrustRoots combines the roots of the log with the configured ones. A configured root with another genesis hash
-// starts the chain anew, unless it is refused.
+// replaces the chain's state, unless it is refused.
 func (r *Replica) loadTrustRoots() {
 	r.markAmbiguousChains()
 	for id, pinned := range r.config.TrustRoots {
@@ -111,7 +111,7 @@ func (r *Replica) loadTrustRoots() {
 		}
 		logged.isGenesisAmbiguous = false
 		if hash := logged.root.GenesisHash; !hash.IsZero() && hash != pinned.GenesisHash {
-			delete(r.chains, id)
+			r.exchangeChain(logged, pinned.GenesisHash)
 		}
 		if state := r.getChain(id); pinned.Height >= state.root.Height {
 			state.root = pinned

@@ -77,11 +77,21 @@ func (e Initialized) apply(k *KeyState) error {
 	return nil
 }
 
-// MarkRaised closes the slots up to Mark.
-type MarkRaised struct{ Mark chain.Position }
+// HasFinalMark reports whether the record closes every slot that the key has used, as far as this replica can tell.
+// isRelaunched says that the log has been in use since a change of genesis, at which earlier slots were closed.
+func (k *KeyState) HasFinalMark(isRelaunched bool) bool {
+	hasLeft := k.latest != nil && (k.IsForeign(k.latest) || k.IsRetired(k.latest) || k.hasMoved(k.latest))
+	return (k.provenance == protocol.ProvenanceComplete || isRelaunched) && !k.isMissingSignature() && !hasLeft
+}
+
+// MarkRaised closes the slots up to Mark, and FencedRounds.
+type MarkRaised struct {
+	Mark         chain.Position
+	FencedRounds protocol.FencedRounds
+}
 
 func (e MarkRaised) apply(k *KeyState) error {
-	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Mark})
+	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Mark, FencedRounds: e.FencedRounds})
 	k.save()
 	return nil
 }

@@ -82,7 +82,7 @@ func (g *generator) writeCluster(ctx context.Context, name string, replicas, nod
 	if err := g.generateKeys(ctx, administrator, entropy, nodes); err != nil {
 		return err
 	}
-	if err := administrator.PinTrustRoot(ctx, ChainID, g.trustRoot, false); err != nil {
+	if err := administrator.PinTrustRoot(ctx, ChainID, g.trustRoot, admin.PinOptions{}); err != nil {
 		return err
 	}
 	if err := g.installCredentials(ctx, administrator, nodes); err != nil {

@@ -41,7 +41,8 @@ func (d *deployment) startCluster(ctx context.Context, setup Setup) error {
 	}
 	if setup.Signer == SignerNative {
 		d.chain = newBenchChain()
-		if err := cluster.PinTrustRoot(ctx, chainID, proof.NewTrustRoot(d.chain.chain.State), false); err != nil {
+		root := proof.NewTrustRoot(d.chain.chain.State)
+		if err := cluster.PinTrustRoot(ctx, chainID, root, admin.PinOptions{}); err != nil {
 			return err
 		}
 	}
