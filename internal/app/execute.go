@@ -46,7 +46,7 @@ func (s *state) executeBlock(
 	s.completeUnbondings()
 	response.Events = append(response.Events, s.events.takeEvents()...)
 	s.updateExcessRecords(initialRecordCount)
-	response.ValidatorUpdates = s.updateValidatorSet()
+	response.ValidatorUpdates = s.updateValidatorSet(votes)
 	s.setResponseHash(response)
 	return response
 }

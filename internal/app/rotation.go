@@ -101,30 +101,41 @@ func (s *state) isTrialExclusive(address Address) bool {
 	return isExclusive && s.needsTrial(address)
 }
 
-// planTrials gives next keys a trial, the strongest validator's first, as long as the other keys keep a quorum.
-// A validator with only trialPower gets that much more, up to a thousandth of the total or one unit.
-func (s *state) planTrials(candidates []candidate) {
+// planTrials gives next keys a trial, the strongest validator's first, as long as the other keys that are present in
+// votes keep a quorum. A validator with only trialPower gets that much more, up to a thousandth of the total or one
+// unit.
+func (s *state) planTrials(candidates []candidate, votes []abcitypes.VoteInfo) {
+	isAbsent := map[string]bool{}
+	for index := range votes {
+		isAbsent[string(votes[index].Validator.Address)] = !isPresent(&votes[index])
+	}
+	// unprovenPower is that of absent validators and of keys on trial.
+	var unprovenPower, extraPower int64
+	for _, entry := range candidates {
+		if isAbsent[string(entry.address[:])] || s.isTrialExclusive(entry.address) {
+			unprovenPower += entry.power
+		}
+	}
 	totalPower := sumPower(candidates)
 	extraPowerLimit := max(trialPower, totalPower/1000)
-	var trialCount, extraPower int64
 	for index := range candidates {
 		entry := &candidates[index]
-		if !entry.hasTrial {
+		if !entry.hasTrial || s.isTrialExclusive(entry.address) {
 			continue
 		}
-		if s.isTrialExclusive(entry.address) {
-			trialCount++
-			continue
+		addedPower, riskedPower := max(entry.power, 2*trialPower)-entry.power, int64(trialPower)
+		if isAbsent[string(entry.address[:])] {
+			riskedPower = addedPower
 		}
-		power := max(entry.power, 2*trialPower)
-		addedPower := power - entry.power
-		entry.hasTrial = 3*(trialCount+1)*trialPower < totalPower+addedPower && extraPower+addedPower <= extraPowerLimit &&
+		keepsQuorum := 3*(unprovenPower+riskedPower) < totalPower+addedPower
+		// Absent validators can return without any transaction.
+		s.IsSetProvisional = s.IsSetProvisional || !keepsQuorum
+		entry.hasTrial = keepsQuorum && extraPower+addedPower <= extraPowerLimit &&
 			(s.isNextKeyOnTrial(entry.address) || s.chargeEntry(entry, totalPower))
-		if !entry.hasTrial {
-			continue
+		if entry.hasTrial {
+			entry.power += addedPower
+			unprovenPower, totalPower, extraPower = unprovenPower+riskedPower, totalPower+addedPower, extraPower+addedPower
 		}
-		entry.power = power
-		trialCount, totalPower, extraPower = trialCount+1, totalPower+addedPower, extraPower+addedPower
 	}
 }
 

@@ -95,6 +95,19 @@ func TestTrialNeverTakesAThirdOfThePower(t *testing.T) {
 	require.EqualValues(t, 4, network.getNextPower(20))
 }
 
+func TestTrialWaitsWhileItWouldEndTheQuorum(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	network.state.Params.MaxMissedBlocks = network.state.Params.DowntimeWindowBlocks
+	require.Zero(t, network.execute(2, transaction.KindUndelegate, 2, 100))
+	network.absent = map[Address]bool{getAddress(2): true, getAddress(20): true}
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	network.finalizeBlocks(5)
+	require.EqualValues(t, 10, network.getNextPower(0), "19 of 29 units are no quorum")
+	delete(network.absent, getAddress(2))
+	network.finalizeBlock()
+	require.Equal(t, []int64{9, 1}, []int64{network.getNextPower(0), network.getNextPower(20)})
+}
+
 func TestJailDoesNotCompleteARotation(t *testing.T) {
 	network := startChain(t, vfs.NewMem(), newTestGenesis())
 	network.absent = map[Address]bool{getAddress(0): true, getAddress(20): true}

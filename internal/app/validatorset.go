@@ -59,7 +59,7 @@ func (s *state) rankCandidates() []candidate {
 }
 
 // planValidatorSet is rankCandidates within the rate limit on new keys, and with room for the keys on trial.
-func (s *state) planValidatorSet() []candidate {
+func (s *state) planValidatorSet(votes []abcitypes.VoteInfo) []candidate {
 	candidates := s.listCandidates()
 	totalPower := sumPower(candidates[:min(len(candidates), s.getMaxValidators())])
 	var memberCount, keyCount int
@@ -79,7 +79,7 @@ func (s *state) planValidatorSet() []candidate {
 			entry.hasTrial, keyCount = true, keyCount+1
 		}
 	}
-	s.planTrials(candidates)
+	s.planTrials(candidates, votes)
 	return candidates
 }
 
@@ -93,8 +93,9 @@ func (s *state) planValidatorSetV2() []candidate {
 	return candidates
 }
 
-// updateValidatorSet gives each validator the power that it should have, and returns the changes.
-func (s *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
+// updateValidatorSet gives each validator the power that it should have, and returns the changes. votes has the
+// last commit, by validator.
+func (s *state) updateValidatorSet(votes []abcitypes.VoteInfo) []abcitypes.ValidatorUpdate {
 	if !s.isPowerStale && !s.IsSetProvisional {
 		return nil
 	}
@@ -103,11 +104,12 @@ func (s *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
 	if s.IsSetProvisional {
 		return nil
 	}
-	planSet := s.planValidatorSet
+	var candidates []candidate
 	if s.Rules < chain.RulesV3 {
-		planSet = s.planValidatorSetV2
+		candidates = s.planValidatorSetV2()
+	} else {
+		candidates = s.planValidatorSet(votes)
 	}
-	candidates := planSet()
 	// An empty set would stop the chain for good, so the last one stays in force.
 	if sumPower(candidates) == 0 {
 		if s.Rules >= chain.RulesV2 && s.FrozenHeight == 0 {

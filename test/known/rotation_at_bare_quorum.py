@@ -1,4 +1,4 @@
-"""Of four validators of power 1, one is stopped, and another rotates to a key that no node uses yet."""
+"""Of four validators of power 1, one rotates to a key that no node uses yet, and then another is stopped."""
 from harness.native import *
 
 
@@ -9,12 +9,11 @@ def check_rotation():
     network.start_chain()
     if missing := network.wait_for_signatures(names, 60):
         raise RuntimeError(f"keys {missing} do not sign")
-    network.nodes[names[3]].stop()
     clusters[0].generate_keys(["next"])
     proof = clusters[0].run_admin("key", "prove", "next", "--owner", network.owner).stdout.strip()
-    result = network.send_transaction("rotate-key", network.get_address(names[0]), clusters[0].public_keys["next"], "--proof", proof, check=False)
-    if result["status"] not in ("committed", "unknown"):  # The halt can precede the block that makes the result final.
-        raise RuntimeError(f"the rotation has the status {result['status']}")
+    network.send_transaction("rotate-key", network.get_address(names[0]), clusters[0].public_keys["next"], "--proof", proof)
+    network.start_chain(height=network.get_height() + 3)
+    network.nodes[names[3]].stop()
     if network.wait_for_blocks(8, 35):
         return True, "the chain continues"
     network.nodes[names[3]].start()
