@@ -42,6 +42,11 @@ func TestOpenAndServeDataOfFormatVersionOne(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []store.Location{{Height: height}}, locations)
 	}
+	for height, expected := range map[int64]bool{8: false, 9: true} {
+		isExecutedLater, err := node.Store.IsExecutedAfterFirstRelease(height)
+		require.NoError(t, err)
+		require.Equal(t, expected, isExecutedLater, "height %d", height)
+	}
 	follower := network.StartNode(t, executiontest.Options{})
 	require.NoError(t, follower.RestoreSnapshot(t.Context(), loadNewestSnapshot(t, node)))
 	require.EqualValues(t, 6, follower.State().Height)

@@ -47,7 +47,8 @@ type blockView struct {
 	*chain.Block
 	id chain.BlockID
 	// results lacks the derived events. See getResult.
-	results *abci.ResponseFinalizeBlock
+	results      *abci.ResponseFinalizeBlock
+	hasAllEvents bool
 	resultReader
 
 	getHashes      func() []chain.Hash
@@ -67,17 +68,13 @@ func (v *blockView) isFinal(index int) bool {
 const missingEventsNotice = "this node lacks the reward and unbonding events of the block, which release 229d78f " +
 	"did not store; sync a new archive from block 1 to rebuild them"
 
-func (v *blockView) hasAllEvents() bool {
-	return v.deriver == nil || v.deriver.HasAllEvents(&v.Header, v.results)
-}
-
 // getResult returns the result at index with all of its events, or with an Info that names the missing ones.
 func (v *blockView) getResult(index int) abci.ExecTxResult {
 	result := *v.results.TxResults[index]
 	if v.deriver != nil {
 		result.Events = append(v.deriver.DeriveEvents(v.Transactions[index], result.Code), result.Events...)
 	}
-	if !v.hasAllEvents() {
+	if !v.hasAllEvents {
 		result.Info = missingEventsNotice
 	}
 	return result
@@ -130,6 +127,11 @@ func (c *blockCache) readBlock(height int64) (*blockView, error) {
 	}
 	if count := len(view.results.TxResults); count != len(block.Transactions) {
 		return nil, fmt.Errorf("block %d has %d transactions and %d results", height, len(block.Transactions), count)
+	}
+	if view.hasAllEvents = c.deriver == nil || c.deriver.HasAllEvents(&block.Header, view.results); !view.hasAllEvents {
+		if view.hasAllEvents, err = c.store.IsExecutedAfterFirstRelease(height); err != nil {
+			return nil, err
+		}
 	}
 	view.getHashes = sync.OnceValue(func() []chain.Hash { return chain.HashEachTransaction(block.Transactions) })
 	view.encodeBlock = sync.OnceValues(func() (json.RawMessage, error) {

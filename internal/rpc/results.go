@@ -25,7 +25,7 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 		return nil, err
 	}
 	// The first page has every transfer, and its results name what they lack.
-	if !view.hasAllEvents() && (params.Page == nil || *params.Page != 1) {
+	if !view.hasAllEvents && (params.Page == nil || *params.Page != 1) {
 		return nil, fmt.Errorf("block %d: %s, or read its transfers with page=1", view.Header.Height, missingEventsNotice)
 	}
 	transactionResults, err := view.encodeResults()

@@ -131,7 +131,7 @@ func (s *Store) rebuildIndex(item *segment) (index *segmentIndex, isComplete boo
 		if found.GetCommit() == nil {
 			return nil
 		}
-		block, id, err := s.readCommittedBlock(commitRecord{found.GetCommit(), item})
+		block, id, err := s.readCommittedBlock(commitRecord{Commit: found.GetCommit(), source: item})
 		switch {
 		case errors.Is(err, ErrPruned) || errors.Is(err, ErrDamaged):
 			block = &chain.Block{}

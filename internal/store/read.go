@@ -97,10 +97,18 @@ func (s *Store) LoadResults(height int64) (*abci.ResponseFinalizeBlock, error) {
 	return resultsFromProto(commit.GetResults())
 }
 
+// IsExecutedAfterFirstRelease reports whether this node computed the results of height itself, with a release that
+// stores all events.
+func (s *Store) IsExecutedAfterFirstRelease(height int64) (bool, error) {
+	commit, err := s.readCommitRecord(height)
+	return err == nil && commit.version > 1 && !commit.source.isRepair, err
+}
+
 // commitRecord is a commit with the segment that holds it.
 type commitRecord struct {
 	*storepb.Commit
-	source *segment
+	source  *segment
+	version uint32
 }
 
 func (s *Store) checkRetained(height int64) error {
@@ -157,30 +165,30 @@ func (s *Store) readCommitRecord(height int64) (commitRecord, error) {
 	}
 	source := s.findSegment(height)
 	commit, err := s.readCommitFrom(source, height)
-	return commitRecord{commit, source}, s.handleReadError(source, height, err)
+	return commit, s.handleReadError(source, height, err)
 }
 
-func (s *Store) readCommitFrom(item *segment, height int64) (*storepb.Commit, error) {
+func (s *Store) readCommitFrom(item *segment, height int64) (commitRecord, error) {
 	var offset int64
 	if item != nil {
 		index, err := s.loadIndex(item, nil)
 		if err != nil {
-			return nil, err
+			return commitRecord{}, err
 		}
 		if height-item.firstHeight >= int64(len(index.commitOffsets)) {
-			return nil, fmt.Errorf("%w: %s ends before height %d", errInvalidRecord, item.name, height)
+			return commitRecord{}, fmt.Errorf("%w: %s ends before height %d", errInvalidRecord, item.name, height)
 		}
 		offset = index.commitOffsets[height-item.firstHeight]
 	}
 	found, err := s.readSegmentRecord(item, offset)
 	if err != nil {
-		return nil, err
+		return commitRecord{}, err
 	}
 	if actual := found.GetCommit().GetBlock().GetHeight(); actual != height {
-		return nil, fmt.Errorf("%w: index of %s leads to height %d, expected %d", errInvalidRecord, item.name, actual,
-			height)
+		return commitRecord{}, fmt.Errorf("%w: index of %s leads to height %d, expected %d", errInvalidRecord,
+			item.name, actual, height)
 	}
-	return found.GetCommit(), nil
+	return commitRecord{found.GetCommit(), item, found.version}, nil
 }
 
 func (s *Store) readCommittedBlock(commit commitRecord) (*chain.Block, chain.BlockID, error) {

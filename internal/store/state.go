@@ -77,7 +77,7 @@ func (s *Store) readStateOrCommit(height, base int64) (*chain.State, *storepb.Co
 	source := s.findSegment(height)
 	commit, err := s.readCommitFrom(source, height)
 	if err != nil || commit.GetState() == nil {
-		return nil, commit, s.handleReadError(source, max(base, height), err)
+		return nil, commit.Commit, s.handleReadError(source, max(base, height), err)
 	}
 	state, err := chain.StateFromProto(commit.GetState())
 	return state, nil, err
