@@ -7,7 +7,12 @@
 **Cause:** The timeout, which serves chains whose `InitChain` replaces the validators, took silence for the absence of
 blocks.
 
-**Fix:** It runs only while a peer has answered, or if none is configured. If that peer is itself empty and both are
-isolated, the node still stops and names the remedy.
+**Fix:** It runs only while a peer has answered, or if none is configured. A node without a key also waits until
+a peer has run `InitChain`.
 
-**Test:** `TestDeferInitChainWhileNoConfiguredPeerAnswers`.
+**Limit:** Two empty nodes with keys that reach only each other still run it, and stop with a remedy if they then need a
+snapshot. They see the same as the first two validators of a launch whose third is down, which must run `InitChain` to
+learn that they have a quorum.
+
+**Test:** `TestDeferInitChainWhileNoConfiguredPeerAnswers`, `TestNodeWithoutKeyDefersInitChainUntilAPeerHasRunIt`.
+`test/known/isolated_empty_nodes.py` shows the limit.

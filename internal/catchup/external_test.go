@@ -2,6 +2,10 @@ package catchup
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -125,4 +130,59 @@ func TestValidatorOfHaltedChainReplacesStalledSnapshot(t *testing.T) {
 	p2ptest.Start(t, hosts...)
 	waitForState(t, syncer, source, hosts[1:]...)
 	require.True(t, hasRefused.Load())
+}
+
+func TestFollowApplicationWithReportsOfDistantValidators(t *testing.T) {
+	t.Parallel()
+	network, source := newSource(t, executiontest.Options{})
+	node := startWithApplicationAhead(t, network, source)
+	// Of a total power of 125, the only peer has 20.
+	hosts := newValidatorHosts(t, network, 3, 2, 1)
+	syncer := New(newConfig(hosts[0], node))
+	startResultsServer(t, hosts[1], source, keepEvents)
+	p2ptest.Start(t, hosts[:2]...)
+	syncer.SetPeerHeight(hosts[1].ID(), 30)
+	require.NoError(t, syncer.followApplication(t.Context(), 30))
+
+	request := binary.BigEndian.AppendUint64(nil, 30)
+	var report []byte
+	distant := newConfig(hosts[2], source)
+	distant.SendToValidator = func(_ chain.Address, payload []byte) { report = payload }
+	require.NoError(t, New(distant).HandleRoutedMessage(hosts[0].GetValidator(), request))
+	for origin, payload := range map[chain.Address][]byte{
+		{1}: report, hosts[1].GetValidator(): report,
+		network.State.Validators.At(0).Address: slices.Concat(request, make([]byte, sha256.Size)),
+		hosts[2].GetValidator():                slices.Concat(binary.BigEndian.AppendUint64(nil, 29), report[len(request):]),
+	} {
+		require.NoError(t, syncer.HandleRoutedMessage(origin, payload))
+	}
+	require.NoError(t, syncer.followApplication(t.Context(), 30))
+	require.NotNil(t, node.GetMismatch())
+
+	require.NoError(t, syncer.HandleRoutedMessage(hosts[2].GetValidator(), report))
+	require.NoError(t, syncer.followApplication(t.Context(), 30))
+	executiontest.RequireSameState(t, source.State(), node.State())
+}
+
+func TestNodeWithoutKeyDefersInitChainUntilAPeerHasRunIt(t *testing.T) {
+	t.Parallel()
+	network, hosts := executiontest.NewNetwork(t, 0, 10), p2ptest.NewHosts(t, 2)
+	var syncers []*Syncer
+	for _, host := range hosts {
+		config := newConfig(host,
+			network.StartNode(t, executiontest.Options{WrapApplication: hideFastPaths, DeferInitChain: true}))
+		config.ExpectsPeers, config.MayCommit = true, func(int64) bool { return false }
+		syncers = append(syncers, New(config))
+	}
+	go func() { _ = syncers[1].server.serveRequests(t.Context()) }() // It returns only the context's error.
+	p2ptest.Start(t, hosts...)
+	isStartedAfterTimeout := func() bool {
+		_, err := syncers[0].client.sendRequest(t.Context(), hosts[1].ID(),
+			&catchuppb.Request{Kind: catchuppb.Request_STATUS})
+		require.NoError(t, errors.Join(err, syncers[0].startChain(t.Context(), true)))
+		return syncers[0].config.Executor.GetMismatch() == nil
+	}
+	require.False(t, isStartedAfterTimeout())
+	require.NoError(t, syncers[1].config.Executor.RepeatHandshake(t.Context()))
+	require.True(t, isStartedAfterTimeout())
 }

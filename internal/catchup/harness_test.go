@@ -21,8 +21,9 @@ import (
 func newConfig(host *p2p.Host, node *executiontest.Node) Config {
 	return Config{
 		Host: host, Executor: node.Executor, Store: node.Store, Application: node.Application,
-		Logger: slog.New(slog.DiscardHandler),
-		Now:    func() time.Time { return node.State().LastBlockID.Timestamp().Add(time.Hour) },
+		Logger:          slog.New(slog.DiscardHandler),
+		SendToValidator: func(chain.Address, []byte) {},
+		Now:             func() time.Time { return node.State().LastBlockID.Timestamp().Add(time.Hour) },
 	}
 }
 

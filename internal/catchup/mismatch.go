@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -76,7 +75,10 @@ func (s *Syncer) checkPeerContact() bool {
 // startChain runs InitChain if the node will execute block 1, and else restores a snapshot without it.
 func (s *Syncer) startChain(ctx context.Context, hasTimedOut bool) error {
 	hasFirstBlock := func(status *peerStatus) bool { return status.base == 1 && status.height >= 1 }
-	isAtGenesis := s.peers.getMaxHeight() == 0 && (hasTimedOut || s.config.MayCommit(1))
+	// Other empty nodes say nothing about the chain. Only a launch needs the guess, so only validators make it.
+	mayGuess := s.hasKey() || !s.config.ExpectsPeers ||
+		s.peers.hasPeer(func(status *peerStatus) bool { return status.isInitialized })
+	isAtGenesis := s.peers.getMaxHeight() == 0 && (hasTimedOut && mayGuess || s.config.MayCommit(1))
 	switch {
 	case isAtGenesis || s.peers.countPeers(hasFirstBlock) > 0:
 		return s.config.Executor.RepeatHandshake(ctx)
@@ -120,24 +122,22 @@ func (s *Syncer) fetchLastEntry(ctx context.Context, height int64) (*chain.State
 	if err != nil {
 		return nil, store.Entry{}, err
 	}
-	before, powers := checkpoint.State, map[string]int64{}
-	validators := map[p2p.ID]chain.Address{}
+	before, validators := checkpoint.State, map[p2p.ID]chain.Address{}
 	for _, peer := range s.config.Host.Peers() {
 		validators[peer.ID] = peer.Validator
 	}
-	isUncounted := func(status *peerStatus) bool { return before.Validators.GetPower(validators[status.id]) > 0 }
-	for {
-		results, peer, err := s.fetchResults(ctx, isUncounted, fetched.block)
+	s.requestStateReports(before)
+	for remaining := peerFilter(isAnyPeer); ; {
+		results, peer, err := s.fetchResults(ctx, remaining, fetched.block)
 		if err != nil {
-			return nil, store.Entry{}, errors.New("validators with over a third of the power must be direct peers")
+			return nil, store.Entry{}, errors.New("validators with over a third of the power must be reachable")
 		}
-		validator, entry := validators[peer], fetched.toEntry(results)
-		maps.DeleteFunc(validators, func(_ p2p.ID, other chain.Address) bool { return other == validator })
-		if execution.CompleteEntry(before, &entry) != nil {
+		entry := fetched.toEntry(results)
+		if remaining = remaining.without(peer); execution.CompleteEntry(before, &entry) != nil {
 			continue
 		}
-		key := string(chain.MustMarshal(entry.State.ToProto()))
-		if powers[key] += before.Validators.GetPower(validator); before.Validators.ExceedsOneThird(powers[key]) {
+		hash := hashState(entry.State)
+		if s.reports.addReport(validators[peer], height, hash); s.reports.isProven(hash) {
 			fetched.peer = peer
 			return before, entry, s.confirmEvents(ctx, fetched, results)
 		}

@@ -35,6 +35,8 @@ type peerStatus struct {
 	// base is zero until the peer has answered.
 	base, height   int64
 	suspendedUntil time.Time
+	// isInitialized is set if the peer has answered, and its application has the state of its height.
+	isInitialized bool
 	// load counts outstanding requests, and timeoutCount the unanswered ones since the last prompt delivery.
 	load, timeoutCount int
 	// deliveryTime is that of the last response with a block or a chunk, and headTime that of the peer's last block.
@@ -46,7 +48,7 @@ type peerStatus struct {
 
 // recordResponse keeps the timeouts of a slow link, whose next request would otherwise expire again.
 func (s *peerStatus) recordResponse(response *catchuppb.Response, latency time.Duration) {
-	s.base = response.Base
+	s.base, s.isInitialized = response.Base, !response.LacksApplicationState
 	s.height = max(s.height, response.Height)
 	s.headTime = time.Unix(0, response.HeadTime)
 	if !isDelivery(response) {

@@ -100,6 +100,7 @@ func (s *server) sendResponse(to p2p.ID, request *catchuppb.Request, response *c
 	response.Base = s.config.Store.Base()
 	response.Height = s.config.Store.Height()
 	response.HeadTime = s.config.Executor.State().LastBlockID.Time
+	response.LacksApplicationState = s.config.Executor.GetMismatch() != nil
 	// For this peer, damaged blocks are as good as pruned.
 	for _, damage := range s.config.Store.ListDamage() {
 		if response.Refusal != "" && damage.FirstHeight <= request.Height && request.Height <= damage.LastHeight {

@@ -71,14 +71,17 @@ type Config struct {
 	HaltHeight int64
 	// MayCommit, if set, must allow a block that has no known successor. It must not block.
 	MayCommit func(height int64) bool
+	// SendToValidator passes payload to HandleRoutedMessage at the nodes of a validator, if it can.
+	SendToValidator func(to chain.Address, payload []byte)
 }
 
 // Syncer fetches and serves blocks and snapshots.
 type Syncer struct {
-	config Config
-	peers  *peerTable
-	client *client
-	server *server
+	config  Config
+	peers   *peerTable
+	client  *client
+	server  *server
+	reports stateReports
 	// hasSkippedBlocks is set until maintainLinks has seen it.
 	hasSkippedBlocks       atomic.Bool
 	isCatchingUp           atomic.Bool

@@ -28,6 +28,8 @@ func newGenesisExportCommand() *cobra.Command {
 	home, asJSON := addNodeHomeFlag(command), addJSONFlag(command)
 	jailed := command.Flags().StringArray("jail", nil,
 		"validators that start without power because they are gone, separated by commas or white space")
+	expectedHeight := command.Flags().Int64("height", 0,
+		"the chain's last height, which the node must have; required if its block log ended in damage")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var options app.ExportOptions
 		for _, text := range strings.Fields(strings.NewReplacer(",", " ", `"`, " ").Replace(strings.Join(*jailed, " "))) {
@@ -37,7 +39,8 @@ func newGenesisExportCommand() *cobra.Command {
 			}
 			options.Jailed = append(options.Jailed, address)
 		}
-		genesis, height, err := node.ExportGenesis(command.Context(), *home, platform.NewProduction(), chainID, options)
+		genesis, height, err := node.ExportGenesis(command.Context(), *home, platform.NewProduction(), chainID,
+			*expectedHeight, options)
 		if err != nil {
 			return err
 		}

@@ -13,9 +13,10 @@ import (
 )
 
 // ExportGenesis returns the genesis of a chain that continues from the last block of a stopped node, and that
-// block's height. Nodes at the same height return the same genesis.
+// block's height, which must be expectedHeight unless that is zero. Nodes at the same height return the same genesis.
 func ExportGenesis(
-	ctx context.Context, home string, env platform.Environment, chainID string, options app.ExportOptions,
+	ctx context.Context, home string, env platform.Environment, chainID string, expectedHeight int64,
+	options app.ExportOptions,
 ) (genesis *chain.Genesis, height int64, err error) {
 	n := &node{home: home, env: env, ctx: ctx}
 	if n.config, err = LoadConfig(home); err != nil {
@@ -28,9 +29,9 @@ func ExportGenesis(
 	if err := n.loadStore(); err != nil {
 		return nil, 0, err
 	}
-	if err := n.store.GetTruncation(); err != nil {
-		return nil, 0, fmt.Errorf("blocks above height %d may be lost (%w): export from another node, or run this one "+
-			"until it has the height of its peers", n.store.Height(), err)
+	if err := n.store.GetTruncation(); err != nil && expectedHeight == 0 {
+		return nil, 0, fmt.Errorf("blocks above height %d may be lost (%w): export from another node, or confirm the "+
+			"chain's last height at other nodes or signers and pass it as --height", n.store.Height(), err)
 	}
 	if err := n.openExecutor(execution.Config{}); err != nil {
 		return nil, 0, err
@@ -40,6 +41,10 @@ func ExportGenesis(
 			"chain ID %q is the old one: votes of the two chains would be evidence of double signing", chainID)
 	}
 	state := n.executor.State()
+	if expectedHeight != 0 && state.Height != expectedHeight {
+		return nil, 0, fmt.Errorf("node is at height %d, but --height is %d: export from a node at that height",
+			state.Height, expectedHeight)
+	}
 	if trustedHeight := n.config.Catchup.TrustedHeight; state.Height < trustedHeight {
 		return nil, 0, fmt.Errorf("node is at height %d, below catchup.trusted_height %d: let it sync first",
 			state.Height, trustedHeight)

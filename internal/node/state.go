@@ -44,6 +44,9 @@ func (n *node) openExecutor(config execution.Config) error {
 	if err := n.store.ResumeLog(); err != nil {
 		return err
 	}
+	if err := n.restoreInitialState(summary.Hash); err != nil {
+		return err
+	}
 	n.executor, err = execution.Open(n.ctx, config)
 	if remote, isRemote := opened.(*execution.RemoteApplication); isRemote && err == nil {
 		remote.DeferChecks(n.ctx, n.executor)

@@ -56,13 +56,25 @@ func TestRefuseEveryExportOfTruncatedStore(t *testing.T) {
 	flipBit := func(content []byte) { content[len(content)/2] ^= 1 }
 	editFile(t, listSegments(t, n.home)[0], flipBit)
 	for range 2 {
-		_, _, err := ExportGenesis(t.Context(), n.home, n.env, "next", app.ExportOptions{})
+		_, _, err := ExportGenesis(t.Context(), n.home, n.env, "next", 0, app.ExportOptions{})
 		require.ErrorContains(t, err, "may be lost")
 	}
 	editFile(t, listSegments(t, n.home)[0], flipBit)
-	_, height, err := ExportGenesis(t.Context(), n.home, n.env, "next", app.ExportOptions{})
+	_, height, err := ExportGenesis(t.Context(), n.home, n.env, "next", 0, app.ExportOptions{})
 	require.NoError(t, err)
 	require.EqualValues(t, 9, height)
+}
+
+func TestExportSealedTruncationOnlyAtStatedHeight(t *testing.T) {
+	n, _ := newStoppedNode(t, 9)
+	editFile(t, listSegments(t, n.home)[0], func(content []byte) { content[len(content)-1] ^= 1 })
+	require.NoError(t, errors.Join(n.openState(execution.Config{}), n.closeState()))
+	for expectedHeight, expectedError := range map[int64]string{0: "may be lost", 9: "node is at height 8"} {
+		_, _, err := ExportGenesis(t.Context(), n.home, n.env, "next", expectedHeight, app.ExportOptions{})
+		require.ErrorContains(t, err, expectedError)
+	}
+	_, _, err := ExportGenesis(t.Context(), n.home, n.env, "next", 8, app.ExportOptions{})
+	require.NoError(t, err)
 }
 
 func TestRefusedAndIdleStartsAddNoSegment(t *testing.T) {
@@ -95,14 +107,18 @@ func (a *failingApplication) Query(context.Context, *abci.RequestQuery) (*abci.R
 }
 
 func openFailingApplication(t *testing.T, n *node) *failingApplication {
-	t.Chdir(n.home) // A socket's path has at most 107 bytes.
 	application := &failingApplication{}
+	openExternalApplication(t, n, application)
+	return application
+}
+
+func openExternalApplication(t *testing.T, n *node, application abci.Application) {
+	t.Chdir(n.home) // A socket's path has at most 107 bytes.
 	n.config.ProxyApp = "unix://socket"
 	server := abciserver.NewSocketServer(n.config.ProxyApp, application)
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { require.NoError(t, errors.Join(n.closeState(), server.Stop())) })
 	require.NoError(t, n.openState(execution.Config{}))
-	return application
 }
 
 func TestStopWhenQueryConnectionEnds(t *testing.T) {

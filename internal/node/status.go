@@ -34,7 +34,9 @@ func (n *node) newRPCBackend() rpc.Backend {
 func (n *node) getStatus() rpc.Status {
 	status := rpc.Status{Status: n.getProgress(), State: n.executor.State(), Reachable: n.gossip.GetReachable()}
 	status.MayBeIsolated = status.MayBeIsolated || status.IsHalted && status.IsUnconfirmed
-	problems := []string{n.describeGenesisWait(), n.syncer.GetProblem(), n.host.GetIdentityConflict()}
+	problems := []string{
+		n.describeGenesisWait(), n.syncer.GetProblem(), n.describeTruncation(), n.host.GetIdentityConflict(),
+	}
 	if status.IsAtHaltHeight && status.IsCatchingUp {
 		problems = append(problems, "the chain has continued past halt_height; upgrade the node and remove that setting")
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/platform/durable"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
@@ -72,9 +71,7 @@ func (s *Store) LoadConfirmedHead() (Checkpoint, error) { return s.loadCheckpoin
 
 // RemoveConfirmedHead durably confirms all blocks.
 func (s *Store) RemoveConfirmedHead() error {
-	return s.runWrite("remove "+confirmedName, func() error {
-		return errors.Join(s.directory.removeFile(confirmedName), durable.SyncDirectory(s.directory.fs, s.directory.path))
-	})
+	return s.runWrite("remove "+confirmedName, func() error { return s.directory.removeFileDurably(confirmedName) })
 }
 
 func (s *Store) saveCheckpoint(name string, checkpoint Checkpoint) error {

@@ -18,6 +18,7 @@ const (
 	temporaryName = "writing.tmp"
 	restoreName   = "restore"
 	confirmedName = "confirmed"
+	truncatedName = "truncated"
 	lockName      = "lock"
 )
 
@@ -94,6 +95,10 @@ func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, na
 
 func (d directory) removeFile(name string) error {
 	return durable.RemoveIfPresent(d.fs, d.getPath(name))
+}
+
+func (d directory) removeFileDurably(name string) error {
+	return errors.Join(d.removeFile(name), durable.SyncDirectory(d.fs, d.path))
 }
 
 func (d directory) removeSegments(segments []*segment) error {

@@ -13,10 +13,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
-// GetTruncation returns why the log may end below the last committed height, or nil. Invalid bytes come from
-// an interrupted write or from damage, and stay on disk until they are pruned.
-func (s *Store) GetTruncation() error { return s.truncation }
-
 // recoverLog rebuilds the head and the pending blocks from the last segment that starts with a valid
 // record. The log ends at that segment's first invalid record.
 func (s *Store) recoverLog() error {
@@ -44,10 +40,12 @@ func (s *Store) recoverLog() error {
 	return nil
 }
 
-// ResumeLog directs appends to a segment without later records, so that no old byte can ever follow a new one. A
-// later Load no longer reports the truncation.
+// ResumeLog directs appends to a segment without later records, so that no old byte can ever follow a new one.
 func (s *Store) ResumeLog() error {
 	return s.runWrite("resume the log in "+s.directory.path, func() error {
+		if err := s.saveTruncation(); err != nil {
+			return err
+		}
 		switch {
 		case s.head.State == nil:
 			return nil

@@ -62,9 +62,9 @@ type Store struct {
 	// Readers move heights from linkHeights to damagedLinks, without writeMutex.
 	linkHeights, damagedLinks []int64
 	// damage is ordered and disjoint. Readers add to it, without writeMutex.
-	damage []Damage
-
+	damage     []Damage
 	truncation error
+
 	// hasUnusedSegment is set if Load found nothing after the first record of the last segment.
 	hasUnusedSegment bool
 
@@ -96,7 +96,7 @@ func Load(fs vfs.FS, path string) (*Store, error) {
 	if s.lock, err = fs.Lock(s.directory.getPath(lockName)); err != nil {
 		return nil, fmt.Errorf("lock block store %s, which another node may be using: %w", path, err)
 	}
-	if err := s.recoverLog(); err != nil {
+	if err := errors.Join(s.recoverLog(), s.loadTruncation()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", path, err), s.Close())
 	}
 	return s, nil

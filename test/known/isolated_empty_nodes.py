@@ -1,4 +1,4 @@
-"""Two new nodes with external applications reach only each other for 30 s, and then need a snapshot."""
+"""The two new nodes of a key, with external applications, reach only each other for 30 s, and then need a snapshot."""
 from harness.external import *
 
 
@@ -9,7 +9,9 @@ def check_sync():
     validator.set_config(retain_blocks=20)
     network.start_chain(height=40)
     validator.send_signal(signal.SIGSTOP)
-    nodes = [network.add_node(home) for home in ("first", "second")[:1 if IS_CONTROL else 2]]
+    cluster = network.clusters[0]
+    cluster.generate_keys(["new"])
+    nodes = [network.add_node(home, cluster, "new", home == "second") for home in ("first", "second")[:1 if IS_CONTROL else 2]]
     for node in nodes:
         Application(node)
         node.start()

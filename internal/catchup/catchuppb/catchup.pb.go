@@ -191,6 +191,8 @@ type Response struct {
 	Height int64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// The time of the last one, in Unix nanoseconds.
 	HeadTime int64 `protobuf:"varint,14,opt,name=head_time,json=headTime,proto3" json:"head_time,omitempty"`
+	// The sender awaits InitChain, a snapshot or blocks for its application. Earlier releases never set it.
+	LacksApplicationState bool `protobuf:"varint,18,opt,name=lacks_application_state,json=lacksApplicationState,proto3" json:"lacks_application_state,omitempty"`
 	// If not empty, the reason why the fields below are absent.
 	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// BLOCK: the block, its commit and its result codes.
@@ -277,6 +279,13 @@ func (x *Response) GetHeadTime() int64 {
 		return x.HeadTime
 	}
 	return 0
+}
+
+func (x *Response) GetLacksApplicationState() bool {
+	if x != nil {
+		return x.LacksApplicationState
+	}
+	return false
 }
 
 func (x *Response) GetRefusal() string {
@@ -387,13 +396,14 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"\x06STATUS\x10\x05\x12\b\n" +
 	"\x04LINK\x10\x06\x12\v\n" +
-	"\aRESULTS\x10\a\"\x9a\x04\n" +
+	"\aRESULTS\x10\a\"\xd2\x04\n" +
 	"\bResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\x03R\x04base\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x03R\x06height\x12\x1b\n" +
-	"\thead_time\x18\x0e \x01(\x03R\bheadTime\x12\x18\n" +
+	"\thead_time\x18\x0e \x01(\x03R\bheadTime\x126\n" +
+	"\x17lacks_application_state\x18\x12 \x01(\bR\x15lacksApplicationState\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x14\n" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x121\n" +
 	"\x06commit\x18\a \x01(\v2\x19.haltsafe.chain.VoteGroupR\x06commit\x12!\n" +
