@@ -7,9 +7,10 @@
 **Cause.** The problem line waited for catch-up, which never runs at the halt height. A halt proof leaves the lock of the next height unknown, which counted as a
 precommit, and only rounds resolve it.
 
-**Fix.** The problem line follows the node's status. At its halt height, a node ignores an unknown lock of the next height unless the key has voted there.
+**Fix.** The problem line follows the node's status. At its halt height, a node ignores an unknown lock of the next height if its signer is intact and has no vote there.
+The first fix also did so for a restored signer, whose log may lack the precommit of a node without the setting.
 
-**Tests.** `TestUnknownLockAboveHaltHeightCountsOnlyAfterVoteThere`.
+**Tests.** `TestUnknownLockAboveHaltHeightCountsOnlyAfterVoteThere`, `TestUnknownLockAboveHaltHeightCountsAfterRestore`, `TestRestoredMajorityIsNotIntactAfterHaltProof`.
 
-**Cost.** The bound is wrong if the key did precommit there through a node without the setting, and its signer was then restored from an older backup.
-A stale answer needs that of a third of the power.
+**Cost.** If a third of the power restores its signers at a halt height, restarted nodes answer only queries that name their height. A rollback without a trace
+still looks intact (limit-silent-rollback.md).

@@ -87,6 +87,9 @@ func formatNodeStatus(status *rpcclient.Status) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s is %s at height %d (round %d, last commit %.1f s ago)\n",
 		status.NodeInfo.Network, state, liveness.Height, liveness.Round, liveness.SecondsSinceCommit)
+	if liveness.MayLackBlock {
+		fmt.Fprintf(&text, "other nodes may have committed block %d, so queries must name their height\n", liveness.Height+1)
+	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(&text, "problem: %s\n", problem)
 	}

@@ -51,6 +51,7 @@ func (n *node) readCondition() core.Condition {
 		condition.IsSignerReady = n.signer.GetStatus().Ready
 		majority := n.signer.GetMajorityView()
 		condition.IsSignerConnected = n.signer.HasConnectedMajority()
+		condition.IsSignerRestored = !majority.IsIntact
 		condition.Record = majority.Record
 		condition.RecordAge = majority.RecordAge
 	}
@@ -78,6 +79,7 @@ func (n *node) getProgress() core.Status {
 	if n.syncer.IsCatchingUp() || progress.MayBeIsolated && n.syncer.GetProblem() != "" {
 		progress.IsCatchingUp = true
 		progress.IsHalted = false
+		progress.MayLackBlock = false
 	}
 	// Only the block's time gives the age of a commit that this node did not decide.
 	if state := n.executor.State(); state.Height > n.decidedHeight {

@@ -54,7 +54,7 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempo
 	if s.readProgress().IsAtHaltHeight {
 		return nil, jsonrpc.NewServerError("%v, and accepts no transactions", s.checkLiveness())
 	}
-	if err := s.checkCaughtUp(); err != nil {
+	if err := s.checkFollowsChain(); err != nil {
 		return nil, err
 	}
 	var results []mempool.Result

@@ -129,7 +129,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // checkCaughtUp refuses an answer that depends on the latest state while the node is, or may be, behind.
-func (s *Server) checkCaughtUp() error {
+func (s *Server) checkCaughtUp() error { return s.checkProgress(true) }
+
+// checkFollowsChain is checkCaughtUp for a request that gives no answer about the latest state.
+func (s *Server) checkFollowsChain() error { return s.checkProgress(false) }
+
+func (s *Server) checkProgress(needsLatestBlock bool) error {
 	var format string
 	switch progress := s.readProgress(); {
 	case progress.IsCatchingUp:
@@ -138,6 +143,9 @@ func (s *Server) checkCaughtUp() error {
 		format = "since its start, too few validators have confirmed to this node that height %d is the latest"
 	case progress.MayBeIsolated:
 		format = "this node may be isolated: too few validators confirm that height %d is the latest"
+	case progress.MayLackBlock && needsLatestBlock:
+		format = "chain is halted at height %d, but other nodes may have committed the next block, so a query must " +
+			"name its height"
 	default:
 		return nil
 	}

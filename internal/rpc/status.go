@@ -90,6 +90,7 @@ func (s *Server) describeLiveness(status Status) rpcclient.Liveness {
 	liveness := rpcclient.Liveness{
 		Halted:             status.IsHalted,
 		MayBeIsolated:      status.MayBeIsolated,
+		MayLackBlock:       status.MayLackBlock,
 		AtHaltHeight:       status.IsAtHaltHeight,
 		Height:             status.State.Height,
 		Round:              status.Round,

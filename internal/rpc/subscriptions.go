@@ -78,11 +78,11 @@ func (t *subscriptionTable) remove(connection *jsonrpc.Connection, isSelected fu
 // checkMaySubscribe refuses a connection once while the node is behind, and then delays its requests. At each error,
 // CometBFT's client pauses for a second and repeats all its subscriptions, so further errors would multiply.
 func (s *Server) checkMaySubscribe(call *jsonrpc.Call) error {
-	if err := s.checkCaughtUp(); err == nil || !call.Connection.WasRefused.Swap(true) {
+	if err := s.checkFollowsChain(); err == nil || !call.Connection.WasRefused.Swap(true) {
 		return err
 	}
 	return call.Wait(func() error {
-		for s.checkCaughtUp() != nil && call.Err() == nil {
+		for s.checkFollowsChain() != nil && call.Err() == nil {
 			platform.Sleep(call, haltCheckInterval)
 		}
 		return call.Err()

@@ -73,6 +73,7 @@ func TestGoClientFollowsChainThroughHalt(t *testing.T) {
 	require.Equal(t, 3, peers.NPeers)
 	require.EqualValues(t, 110, status.ValidatorInfo.VotingPower)
 
+	transfer := network.signTransfer(t)
 	restart, err := network.ApplyEvent(ctx, scenario.Event{Do: scenario.Kill, Who: []string{"validator:1-2"}})
 	require.NoError(t, err)
 	var liveness rpcclient.Liveness
@@ -85,12 +86,15 @@ func TestGoClientFollowsChainThroughHalt(t *testing.T) {
 	}, testTimeout, 200*time.Millisecond)
 	require.ElementsMatch(t, []string{network.validators[0].String(), network.validators[1].String()},
 		[]string{liveness.Missing[0].Address, liveness.Missing[1].Address})
-	transfer := network.signTransfer(t)
 	_, err = comet.BroadcastTxCommit(ctx, transfer)
 	require.ErrorContains(t, err, "chain is halted at height")
 	_, err = network.wallet.Commit(ctx, transfer)
 	require.ErrorContains(t, err, "may still commit: RPC error")
 	latest, err := comet.Block(ctx, nil)
+	if err != nil { // The validators were killed between a polka and their precommits.
+		require.ErrorContains(t, err, "other nodes may have committed the next block")
+		latest, err = comet.Block(ctx, &liveness.Height)
+	}
 	require.NoError(t, err)
 	require.Equal(t, liveness.Height, latest.Block.Height)
 

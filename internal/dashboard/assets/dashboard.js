@@ -73,9 +73,10 @@ function renderSummary({ node_info: node, sync_info: sync, haltsafe_version: ver
   } else if (liveness.may_be_isolated) {
     renderState("isolated", "This node may be isolated", `It reaches too few validators to tell whether the chain is past height ${height}.`);
   } else {
-    renderState("halted", `Halted at height ${height}`, hasQuorum
+    const cause = hasQuorum
       ? "Enough power is reachable, but too little of it is voting."
-      : "Too little voting power is reachable. Commits resume by themselves when it returns.");
+      : "Too little voting power is reachable. Commits resume by themselves when it returns.";
+    renderState("halted", `Halted at height ${height}`, cause + (liveness.may_lack_block ? " Other nodes may hold one more block." : ""));
   }
   setTexts({
     problems: problems.join("; "),

@@ -49,6 +49,8 @@ type Driver struct {
 	resumeTime time.Duration
 	// awaitsQuorum is set from the start, or a halt, until the gate opens.
 	awaitsQuorum bool
+	// isLagging is set from when the node is found behind until it has every block that the statements prove.
+	isLagging bool
 	// deferredCommit is the decision that waits at the gate, or nil.
 	deferredCommit *chain.VoteGroup
 
@@ -89,7 +91,7 @@ func (d *Driver) Handle(now time.Duration, event Event) []Effect {
 	case Statements:
 		for _, statement := range event.Statements {
 			if statement.SignedAfter >= d.startTime {
-				d.statements.addStatement(now, d.startTime, d.resumeTime, statement)
+				d.statements.addStatement(now, d.startTime+maxRecordAge, d.resumeTime, statement)
 			}
 		}
 		d.evaluateStatements()
@@ -120,7 +122,12 @@ func (d *Driver) startHeight(event StartHeight) {
 		d.halt.observeCommit(d.now)
 		blockDuration := time.Duration(state.LastBlockID.Time - d.state.LastBlockID.Time)
 		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.gate.takeCredit(blockDuration, d.halt.interval))
-		d.gate.observeRecordedCommit(d.now, event.RecordedCommit, min(blockDuration, d.halt.interval))
+		hasOwnPrecommit := d.gate.observeRecordedCommit(d.now, event.RecordedCommit, min(blockDuration, d.halt.interval))
+		// A block that records a precommit from after the node's start is itself from after it.
+		ownBound := d.statements.getSummary(d.ownStatement.Validator).minPrecommitBound
+		if hasOwnPrecommit && event.RecordedCommit.Height > ownBound {
+			d.freshness.isConfirmed = true
+		}
 	}
 	d.state = state
 	d.setCondition(event.Condition)
@@ -166,8 +173,11 @@ func (d *Driver) evaluateStatements() {
 	d.updateOwnStatement()
 	d.freshness.observeStatements(d.state, d.statements)
 	d.gate.observeStatements(d.state, d.statements, d.freshness.lag)
+	d.isLagging = d.freshness.lag > 0 && (d.awaitsQuorum || d.isBehind(d.now))
 	d.awaitsQuorum = !d.IsCommitRecent(d.now)
-	if d.freshness.isConfirmed && d.freshness.votingTime > d.getInferenceHorizon() {
+	// With a short block interval, no poll after the inference horizon could precede the report of a halt.
+	horizon := min(d.getInferenceHorizon(), d.halt.commitTime+d.halt.getTimeout()-pollDuration)
+	if d.freshness.isConfirmed && d.freshness.votingTime > horizon {
 		d.halt.observeVotingQuorum(d.now, d.freshness.votingTime)
 	}
 	if d.key.markHeight <= d.state.Height+1 {
@@ -222,7 +232,7 @@ func (d *Driver) IsCommitRecent(now time.Duration) bool {
 
 // isBehind tolerates one block on a live chain, where some node is always the last to commit.
 func (d *Driver) isBehind(now time.Duration) bool {
-	return d.condition.IsCatchingUp || d.freshness.lag > 1 || d.freshness.lag == 1 && !d.halt.isLive(now)
+	return d.condition.IsCatchingUp || d.isLagging || d.freshness.lag > 1 || d.freshness.lag == 1 && !d.halt.isLive(now)
 }
 
 func (d *Driver) isHalted(now time.Duration) bool { return d.halt.isHalted(now) && !d.isBehind(now) }
@@ -240,6 +250,13 @@ func (d *Driver) isHaltConfirmed(now time.Duration) bool {
 		d.freshness.blockingTime > d.halt.commitTime && now <= d.getInferenceHorizon()+pollDuration
 }
 
+// mayLackBlock waits, like isHaltConfirmed, until bounds from the signers can have arrived.
+func (d *Driver) mayLackBlock(now time.Duration) bool {
+	horizon := d.getInferenceHorizon()
+	return d.reportsHalt(now) && now > horizon+pollDuration &&
+		d.freshness.undecidedTime <= max(horizon, now-d.halt.getTimeout()-statementMargin)
+}
+
 // Status says whether the node's state can be trusted to be the latest.
 type Status struct {
 	// IsCatchingUp is set while the node knows of a later height, or has just started and is unconfirmed.
@@ -251,6 +268,9 @@ type Status struct {
 	IsUnconfirmed bool
 	// MayBeIsolated is set in a halt that too little power has confirmed lately: the rest could be committing.
 	MayBeIsolated bool
+	// MayLackBlock is set in a confirmed halt if enough power may have precommitted the next block: other nodes could
+	// have committed it.
+	MayLackBlock bool
 	// IsAtHaltHeight is set once the node has committed Config.HaltHeight. The chain may continue without it.
 	IsAtHaltHeight bool
 	// SinceCommit counts from the node's start until its first commit.
@@ -267,6 +287,7 @@ func (d *Driver) GetStatus(now time.Duration) Status {
 	status.IsCatchingUp = d.isBehind(now) || !status.IsHalted && (status.IsUnconfirmed || isExpired || d.awaitsQuorum)
 	status.MayBeIsolated = status.IsHalted && isExpired ||
 		d.reportsHalt(now) && !d.isHaltConfirmed(now)
+	status.MayLackBlock = !status.MayBeIsolated && d.mayLackBlock(now)
 	return status
 }
 

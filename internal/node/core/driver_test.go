@@ -102,7 +102,7 @@ func (n *testNode) getStatus() Status {
 
 func startConfirmedNode() *testNode {
 	n := startTestNode()
-	n.receiveStatements(4, 0, Statement{Height: firstHeight - 1, PrecommitBound: firstHeight})
+	n.driver.startTime -= maxRecordAge
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))
 	return n
 }
@@ -238,9 +238,11 @@ func TestOwnBoundComesFromTheSigner(t *testing.T) {
 	require.Equal(t, UnknownBound, n.ownStatement.PrecommitBound)
 	var record protocol.Record
 	n.handleEvent(consensus.SignerRecord{Record: record})
-	require.EqualValues(t, firstHeight+1, n.ownStatement.PrecommitBound)
+	n.receiveStatements(4, 0, newStatementAt(firstHeight))
+	n.startHeightAfter(firstHeight + 1)
+	require.EqualValues(t, firstHeight+2, n.ownStatement.PrecommitBound)
 	n.advanceTime(5 * time.Second)
-	require.EqualValues(t, firstHeight, n.ownStatement.PrecommitBound)
+	require.EqualValues(t, firstHeight+1, n.ownStatement.PrecommitBound)
 	record.HighWaterMark.Height = 40
 	n.handleEvent(consensus.SignerRecord{Record: record})
 	require.EqualValues(t, 40, n.ownStatement.PrecommitBound)

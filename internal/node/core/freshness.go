@@ -18,6 +18,8 @@ type FreshnessTracker struct {
 	blockingTime time.Duration
 	// votingTime is the latest time at which more than two thirds of the power were that, and could vote too.
 	votingTime time.Duration
+	// undecidedTime is the latest time at which too little power had precommitted the next block for it to commit.
+	undecidedTime time.Duration
 }
 
 func (f *FreshnessTracker) observeStatements(state *chain.State, table statementTable) {
@@ -26,9 +28,13 @@ func (f *FreshnessTracker) observeStatements(state *chain.State, table statement
 	for f.lag < 2 && table.provesCommit(validators, state.Height+f.lag+1) {
 		f.lag++
 	}
+	isBlocking := func(power int64) bool { return !validators.HasQuorum(validators.TotalPower() - power) }
 	f.blockingTime = table.findThresholdTime(validators, func(summary statementSummary) time.Duration {
 		return summary.getBlockingTime(state.Height)
-	}, func(power int64) bool { return !validators.HasQuorum(validators.TotalPower() - power) })
+	}, isBlocking)
+	f.undecidedTime = table.findThresholdTime(validators, func(summary statementSummary) time.Duration {
+		return summary.getBoundTime(state.Height)
+	}, isBlocking)
 	f.votingTime = table.findThresholdTime(validators, func(summary statementSummary) time.Duration {
 		return min(summary.lastVotingTime, summary.getBlockingTime(state.Height))
 	}, validators.HasQuorum)

@@ -89,14 +89,18 @@ func (g *CommitGate) observeOwnVote(now time.Duration, vote chain.SignedMessage,
 }
 
 // observeRecordedCommit keeps a slow chain free of statements, which would slow it further. The node's own precommit
-// serves as a nonce: a quorum has signed the block that records it, a whole height later.
-func (g *CommitGate) observeRecordedCommit(now time.Duration, recorded *chain.VoteGroup, interval time.Duration) {
+// serves as a nonce: a quorum has signed the block that records it, a whole height later. It reports whether
+// recorded has that precommit.
+func (g *CommitGate) observeRecordedCommit(now time.Duration, recorded *chain.VoteGroup, interval time.Duration) bool {
 	if recorded == nil {
-		return
+		return false
 	}
-	if own := g.ownPrecommits[recorded.Height%2]; own.time != 0 && slices.Contains(recorded.Signatures, own.signature) {
+	own := g.ownPrecommits[recorded.Height%2]
+	isRecorded := own.time != 0 && slices.Contains(recorded.Signatures, own.signature)
+	if isRecorded {
 		g.quorumTime = max(g.quorumTime, min(now, own.time+interval*3/2))
 	}
+	return isRecorded
 }
 
 // observeStatements also accepts a quorum of the next validator set, which is all that the chain needs

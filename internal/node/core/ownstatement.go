@@ -93,15 +93,17 @@ func (d *Driver) updateOwnStatement() {
 	d.statements.addStatement(d.now, d.startTime, d.resumeTime, statement)
 }
 
-// computePrecommitBound relies on the signer, since the node's own disk may be old. Before a halt, the key's other
-// node may have precommitted at the current height.
+// computePrecommitBound relies on the signer, since the node's own disk may be old. While the chain's pace stands in
+// for a read, the key's other node may have precommitted at the current height.
 func (d *Driver) computePrecommitBound() int64 {
 	height, precommitHeight := d.state.Height, d.key.precommitHeight
 	// A node at its halt height requests no vote above it, and runs none of the rounds that would resolve that lock.
-	if !d.isAtHaltHeight() || d.key.markHeight > height || d.key.unknownLockHeight > height+1 {
+	// Unless the signer was restored, its mark shows whether another node has voted there.
+	hasStopped := d.isAtHaltHeight() && d.key.markHeight <= height && !d.condition.IsSignerRestored
+	if !hasStopped || d.key.unknownLockHeight > height+1 {
 		precommitHeight = max(precommitHeight, d.key.unknownLockHeight)
 	}
-	if d.isHalted(d.now) && d.key.markHeight <= height+1 {
+	if d.now > d.getInferenceExpiry() && !d.isBehind(d.now) && d.key.markHeight <= height+1 {
 		return max(height, precommitHeight)
 	}
 	return max(height+1, d.key.markHeight, precommitHeight)

@@ -35,7 +35,9 @@ type Statement struct {
 type statementSummary struct {
 	lastSeenTime, lastVotingTime, lastReadyTime     time.Duration
 	maxHeight, minPrecommitBound, maxPrecommitBound int64
-	delay                                           delayEstimate
+	// lastLowerBoundTime is that of the latest statement with a bound below maxPrecommitBound.
+	lastLowerBoundTime time.Duration
+	delay              delayEstimate
 }
 
 // getBlockingTime returns the latest time at which the validator stated, from its signer, that its key has not moved
@@ -47,8 +49,35 @@ func (s statementSummary) getBlockingTime(committedHeight int64) time.Duration {
 	return s.lastReadyTime
 }
 
+// getBoundTime returns the latest time at which the validator stated that its key has precommitted no block above
+// committedHeight. A later poll supersedes that, but not the looser bound of the key's other node in the same poll.
+func (s statementSummary) getBoundTime(committedHeight int64) time.Duration {
+	blockingTime := s.getBlockingTime(committedHeight)
+	switch {
+	case s.maxPrecommitBound <= committedHeight:
+		return blockingTime
+	case s.lastReadyTime-s.lastLowerBoundTime > pollDuration:
+		return never
+	}
+	return min(blockingTime, s.lastLowerBoundTime)
+}
+
+func (s *statementSummary) addBound(statement Statement, confirmationTime time.Duration) {
+	if statement.PrecommitBound > s.maxPrecommitBound {
+		s.maxPrecommitBound = statement.PrecommitBound
+		s.lastLowerBoundTime = s.lastReadyTime
+	} else if statement.PrecommitBound < s.maxPrecommitBound {
+		s.lastLowerBoundTime = max(s.lastLowerBoundTime, statement.SignedAfter)
+	}
+	s.lastReadyTime = max(s.lastReadyTime, statement.SignedAfter)
+	if statement.SignedAfter >= confirmationTime {
+		s.minPrecommitBound = min(s.minPrecommitBound, max(statement.PrecommitBound, statement.Height))
+	}
+}
+
 var emptySummary = statementSummary{
-	lastSeenTime: never, lastVotingTime: never, lastReadyTime: never, minPrecommitBound: math.MaxInt64,
+	lastSeenTime: never, lastVotingTime: never, lastReadyTime: never, lastLowerBoundTime: never,
+	minPrecommitBound: math.MaxInt64,
 }
 
 // statementTable holds the statements that were signed after the node's start.
@@ -61,7 +90,8 @@ func (t statementTable) getSummary(validator chain.Address) statementSummary {
 	return emptySummary
 }
 
-func (t statementTable) addStatement(now, startTime, resumeTime time.Duration, statement Statement) {
+// addStatement takes a bound that was signed from confirmationTime on as read after the node's start.
+func (t statementTable) addStatement(now, confirmationTime, resumeTime time.Duration, statement Statement) {
 	summary := t.getSummary(statement.Validator)
 	summary.lastSeenTime = max(summary.lastSeenTime, statement.SignedAfter)
 	// The age of an earlier statement includes this node's own pause, which is no link delay.
@@ -73,14 +103,7 @@ func (t statementTable) addStatement(now, startTime, resumeTime time.Duration, s
 		summary.lastVotingTime = max(summary.lastVotingTime, statement.SignedAfter)
 	}
 	if statement.PrecommitBound >= 0 {
-		summary.lastReadyTime = max(summary.lastReadyTime, statement.SignedAfter)
-		summary.maxPrecommitBound = max(summary.maxPrecommitBound, statement.PrecommitBound)
-		bound := max(statement.PrecommitBound, statement.Height)
-		// The key's other node may have precommitted between the read behind this bound and startTime.
-		if statement.SignedAfter < startTime+maxRecordAge {
-			bound = max(bound, statement.Height+1)
-		}
-		summary.minPrecommitBound = min(summary.minPrecommitBound, bound)
+		summary.addBound(statement, confirmationTime)
 	}
 	t[statement.Validator] = summary
 }

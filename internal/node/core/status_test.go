@@ -131,3 +131,14 @@ func TestSlowHeightIsNoHaltWhileQuorumWorksOnIt(t *testing.T) {
 		}
 	}
 }
+
+// With such blocks, the halt timeout is shorter than one round without a proposer.
+func TestMissedRoundOfFastChainIsNoHalt(t *testing.T) {
+	n := startTestNode(func(testChain *chaintest.Chain, _ *Config) { testChain.State.Params.BlockIntervalMs = 200 })
+	n.driver.startTime -= maxRecordAge
+	for range 4 {
+		n.receiveStatements(4, 0, newStatementAt(firstHeight))
+		n.advanceTime(time.Second)
+		require.Zero(t, n.getStatus())
+	}
+}

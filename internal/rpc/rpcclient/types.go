@@ -46,6 +46,8 @@ type Liveness struct {
 	Halted bool `json:"halted"`
 	// MayBeIsolated qualifies Halted: the validators that this node cannot reach could be committing.
 	MayBeIsolated bool `json:"may_be_isolated"`
+	// MayLackBlock qualifies Halted: other nodes could have committed the block after Height, but no later one.
+	MayLackBlock bool `json:"may_lack_block"`
 	// AtHaltHeight qualifies Halted: the node has stopped at its configured halt_height.
 	AtHaltHeight bool `json:"at_halt_height"`
 	// Height is that of the last committed block; Round belongs to the next height.

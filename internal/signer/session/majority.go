@@ -19,6 +19,8 @@ type MajorityView struct {
 	// RecordAge is the time since the start of the latest read that an unfenced majority has answered. Record covers
 	// every vote before then.
 	RecordAge time.Duration
+	// IsIntact is set if an unfenced majority shows no sign of a restore.
+	IsIntact bool
 }
 
 // GetMajorityView must follow Flush.
@@ -26,6 +28,9 @@ func (s *Session) GetMajorityView(now time.Duration) MajorityView {
 	view := MajorityView{Record: s.reader.last, RecordAge: unreadAge}
 	for _, cluster := range s.context.Clusters {
 		isMember := base.IsMemberOf(s.context.GetSequence(s.context.GetHeight()))
+		view.IsIntact = view.IsIntact || cluster.HasMajority(func(status *protocol.KeyStatus) bool {
+			return isMember(status) && status.State >= protocol.StateIntact
+		})
 		var ages []time.Duration
 		for _, endpoint := range cluster {
 			answeredReadTime := endpoint.PreviousReadTime

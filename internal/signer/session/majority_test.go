@@ -27,3 +27,12 @@ func TestUnansweredReadDoesNotRenewRecord(t *testing.T) {
 	first.Flush()
 	require.GreaterOrEqual(t, first.GetMajorityView(network.Now+time.Minute).RecordAge, time.Minute)
 }
+
+func TestRestoredMajorityIsNotIntactAfterHaltProof(t *testing.T) {
+	for _, restoreSign := range []string{"", "the log was copied"} {
+		network, first := startLiveNetwork(t, 3)
+		first.restartWithSigner(restoreSign)
+		network.runUntilReady(first)
+		require.Equal(t, restoreSign == "", first.GetMajorityView(network.Now).IsIntact)
+	}
+}
