@@ -108,10 +108,17 @@ func TestStockClusterSignsAfterAnUpgrade(t *testing.T) {
 
 func testStockClusterSignsAfterAnUpgrade(t *testing.T, release string) {
 	n, killCluster := startStockNetwork(t, release)
+	n.Run("for home in a b w admin; do haltsafe signer backup --home main/$home --output $home.zip; done")
 	killCluster()
 	installUpgrade(t, n.Shell)
-	n.startCluster("main")
+	killCluster = n.startCluster("main")
 	n.waitForPrecommit("the upgraded signer signs")
+
+	killCluster()
+	n.Run("rm -r main; for home in a b w admin; do haltsafe signer restore $home.zip --home main/$home; done")
+	n.startCluster("main")
+	n.waitForPrecommit("the signer signs after a restore of the released backups")
+	n.Run("haltsafe signer status --home main/admin --wait 120s")
 }
 
 func TestReleasedInterchangeFileIsImported(t *testing.T) {
