@@ -14,8 +14,12 @@ a clone.
 
 `TestReplicaRefusesToStartWithUnreadablePlatformUUID` runs the real binary.
 
-**Cost and alternatives:** An image from before the upgrade can still take the old identity, until `identity.json` is deleted and the next
-claim commits. The log names only a key's first identity, so a replica that had got its UUID before the upgrade, and no key since, counts as
+**Cost and alternatives:** The log names only a key's first identity, so a replica that had got its UUID before the upgrade, and no key since, counts as
 moved once.
 
 The file first lay in the home's root, so a backup omitted it, and a restore in place counted as a move. It is now in `config/`.
+
+The replica first kept its old identity for good, so an image from before the upgrade could take it at any time. It now announces the full
+identity, which makes its nodes claim at once, and uses the old one only for halt proofs under claims that list it
+(`TestFormerIdentityServesOnlyUntilNextClaim`, and `TestDiskImageFromBeforeUpgradeCountsAsMoved` with real processes). It gets no peer proof
+and cannot retire a key before that claim. Until then an image is an [exact clone](limit-silent-rollback.md).

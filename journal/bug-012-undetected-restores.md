@@ -11,8 +11,12 @@ also holds its own inode and birth time.
 
 **Tests:** `TestRestoreThatKeepsInodesCountsAsRestore`.
 
-**Cost and alternatives:** One unsynced write of 42 bytes per batch. Renaming a whole earlier home back still leaves no evidence, like a
-block-level rollback.
+**Cost and alternatives:** One unsynced write of 42 bytes per batch.
+
+A whole earlier home that was renamed back, or synchronized in place, still left no evidence. A second marker now lies in the user's state
+directory, and is written once a second (`TestExternalMarkerRevealsRestoreOfWholeHome`, and `TestHomeThatIsRenamedBackCountsAsRestored` with
+the real binary). The home's change time was rejected, because `chmod` sets it too. Without a writable directory the replica only warns: a
+container with one volume has no other disk.
 
 An independent check restored a home of the previous release, whose position files are empty. Such a file now counts as copied if its
 birth time is later than its modification time.

@@ -170,6 +170,7 @@ func newSignerStartCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			server.ConfigureRuntime()
+			options.StateDirectory = server.GetUserStateDirectory()
 			options.ReadSecret = newSignerOptions(false).ReadSecret
 			if backupPath != "" {
 				err := home.RestoreBackup(backupPath, replicaHome, options.ReadSecret)

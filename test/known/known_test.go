@@ -34,7 +34,6 @@ var expectedFailures = map[string]expectedFailure{
 	"block_in_flight.py": {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
 
 	"former_passphrase.py":             {symptom: `the former passphrase signed with the later key`},
-	"renamed_home.py":                  {symptom: `the record is intact`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"rotation_at_bare_quorum.py":       {symptom: `the chain halted until the fourth validator returned`},
 	"silent_replica.py":                {symptom: `with a and w running, the key missed heights`, isRace: true},

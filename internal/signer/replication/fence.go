@@ -98,7 +98,7 @@ func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *
 	_, isHalted := key.getReport()
 	listed := group.GetClaim().GetMember(r.config.Index).Identity
 	missingClaim := "a custody claim that lists this machine, data directory and listen address"
-	isDisplaced := !listed.IsZero() && listed != r.config.Identity && group.GetClaim().ClusterID == r.config.ClusterID
+	isDisplaced := !listed.IsZero() && !r.process.HasIdentity(listed) && group.GetClaim().ClusterID == r.config.ClusterID
 	if isDisplaced {
 		missingClaim += fmt.Sprintf(" (in claim %d this replica is displaced by another machine)", group.GetSequence())
 	}

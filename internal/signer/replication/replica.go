@@ -41,6 +41,8 @@ type Config struct {
 	// Identity hashes the machine, the data directory and the listen address. At most one process
 	// with a given identity may run during a halt.
 	Identity chain.Hash
+	// FormerIdentity is that of safety.Process.
+	FormerIdentity chain.Hash
 	// ProcessNonce is drawn for each process, and is not zero.
 	ProcessNonce uint64
 	// OperatorID is shared by all clusters of one operator. With zero, a claim keeps that of its predecessor.
@@ -178,7 +180,8 @@ func newProcess(config Config) safety.Process {
 			Identity:    config.Identity,
 			Incarnation: chain.Incarnation{Random: config.ProcessNonce},
 		},
-		IsWitness: config.Witnesses[config.Index], NonceSeed: sha256.Sum256(seed[:]),
+		FormerIdentity: config.FormerIdentity,
+		IsWitness:      config.Witnesses[config.Index], NonceSeed: sha256.Sum256(seed[:]),
 	}
 }
 

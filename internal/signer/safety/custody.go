@@ -119,7 +119,7 @@ func (k *KeyState) getListedMachine(group *Group, index int) chain.Hash {
 // and the attesters choose one.
 func (k *KeyState) isListed(group *Group) bool {
 	return !k.IsRetired(group) && !k.IsForeign(group) && (!group.claim.IsBound() || k.isAddedByGrowth(group) ||
-		k.policy.isListedMachine(group, k.process.Index, k.process.Member.Identity))
+		k.isOwnMachineListed(group))
 }
 
 // HasOutdatedRegistry reports whether the group's claim shows that the cluster has more replicas than this one knows.

@@ -34,8 +34,9 @@ func (k *KeyState) GetRequester() proof.Requester {
 		Identity: k.process.Member.Identity, Nonce: k.nonce,
 	}
 	group := k.getCurrentGroup()
-	if (k.IsPredecessorDead(group) || group.IsMember()) && k.hasMoved(group) {
-		requester.Identity = k.getListedMachine(group, k.process.Index)
+	listed := k.getListedMachine(group, k.process.Index)
+	if k.process.HasIdentity(listed) || (k.IsPredecessorDead(group) || group.IsMember()) && k.hasMoved(group) {
+		requester.Identity = listed
 	}
 	if k.GetHandoverPhase(group) != protocol.HandoverNone {
 		requester.Handover = k.migration.Claim

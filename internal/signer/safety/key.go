@@ -33,6 +33,9 @@ type Process struct {
 	IsWitness bool
 	// Member is the entry that a claim needs in order to list this process.
 	Member chain.ClaimMember
+	// FormerIdentity, unless zero, is the one that an earlier release gave this machine. Disk images from that time have
+	// it too, so it serves only under the claims that already list it.
+	FormerIdentity chain.Hash
 	// SignAsReplica signs with the private part of Member.ReplicaKey.
 	SignAsReplica func(signBytes []byte) chain.Signature
 	// NonceSeed is secret, and differs between processes. A node that could predict a nonce would have it attested early.
@@ -42,6 +45,11 @@ type Process struct {
 // IsListedIn reports whether members names this very process.
 func (p *Process) IsListedIn(members []chain.ClaimMember) bool {
 	return len(members) == p.Count && members[p.Index] == p.Member
+}
+
+// HasIdentity reports whether identity names this machine.
+func (p *Process) HasIdentity(identity chain.Hash) bool {
+	return identity == p.Member.Identity || identity == p.FormerIdentity && !identity.IsZero()
 }
 
 // KeyState is one replica's safety state of one key. Votes change it through the methods of vote.go, and everything
@@ -215,6 +223,9 @@ func (k *KeyState) relaunch() {
 type Started struct{}
 
 func (Started) apply(k *KeyState) error {
+	if own := &k.machines[k.process.Index]; k.process.HasIdentity(*own) {
+		*own = k.process.Member.Identity
+	}
 	k.noteLogProcess()
 	k.policy.handleStart()
 	k.effects.MustJoin = true

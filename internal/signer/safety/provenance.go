@@ -37,8 +37,12 @@ func (k *KeyState) getLogState(group *Group) protocol.KeyState {
 
 // hasMoved reports whether another machine has held this replica's index in the group. The log is then a copy.
 func (k *KeyState) hasMoved(group *Group) bool {
-	index := k.process.Index
-	return !k.getListedMachine(group, index).IsZero() && !k.policy.isListedMachine(group, index, k.process.Member.Identity)
+	return !k.getListedMachine(group, k.process.Index).IsZero() && !k.isOwnMachineListed(group)
+}
+
+func (k *KeyState) isOwnMachineListed(group *Group) bool {
+	return k.policy.isListedMachine(group, k.process.Index, k.process.Member.Identity) ||
+		k.process.HasIdentity(k.getListedMachine(group, k.process.Index))
 }
 
 // coversClaim reports whether claim lists a process that ran on this log since its import or restore. No earlier

@@ -17,7 +17,8 @@ const (
 	lastLogVersionWithoutUUID = 2
 )
 
-// identityAlias keeps an upgraded replica from counting as moved. A clone has another Fingerprint, and loses Identity.
+// identityAlias keeps an upgraded replica from counting as moved under the claims that list Identity. Its next claim
+// lists Fingerprint. A clone has another Fingerprint, and loses Identity.
 type identityAlias struct {
 	// Identity omits the platform UUID.
 	Identity chain.Hash `json:"identity"`
@@ -25,10 +26,10 @@ type identityAlias struct {
 	Fingerprint chain.Hash `json:"fingerprint,omitzero"`
 }
 
-// resolveIdentity returns the identity of the replica in homePath, whose log holds records.
+// resolveIdentity returns the identities of the replica in homePath, whose log holds records. Identity may be zero.
 func resolveIdentity(
 	homePath, listen string, records [][]byte, readUUID func() (string, error),
-) (chain.Hash, error) {
+) (identityAlias, error) {
 	dataDirectory, aliasPath := filepath.Join(homePath, home.DataDirectory), filepath.Join(homePath, identityAliasFile)
 	platformUUID, uuidErr := readUUID()
 	fingerprint, fingerprintErr := computeIdentity(dataDirectory, listen, platformUUID)
@@ -39,21 +40,22 @@ func resolveIdentity(
 		readErr = nil
 	}
 	if err := errors.Join(fingerprintErr, formerErr, readErr); err != nil {
-		return chain.Hash{}, err
+		return identityAlias{}, err
 	}
 	alias, unbound := identityAlias{former, fingerprint}, identityAlias{Identity: former}
 	identities, isUpgrade := listIdentitiesBeforeUpgrade(records)
 	switch {
 	case uuidErr != nil && isUpgrade && stored == identityAlias{}:
-		return chain.Hash{}, errors.Join(uuidErr, configfile.WriteJSON(aliasPath, unbound, 0o600))
+		return identityAlias{}, errors.Join(uuidErr, configfile.WriteJSON(aliasPath, unbound, 0o600))
 	case uuidErr != nil:
-		return chain.Hash{}, uuidErr
-	case stored == alias || former == fingerprint:
-		return former, nil
+		return identityAlias{}, uuidErr
+	case former == fingerprint:
+	case stored == alias:
+		return alias, nil
 	case isUpgrade && stored.Fingerprint.IsZero() && !identities[fingerprint] && (stored == unbound || identities[former]):
-		return former, configfile.WriteJSON(aliasPath, alias, 0o600)
+		return alias, configfile.WriteJSON(aliasPath, alias, 0o600)
 	}
-	return fingerprint, nil
+	return identityAlias{Fingerprint: fingerprint}, nil
 }
 
 // listIdentitiesBeforeUpgrade returns the identities in the log, if a release without the UUID check ran on it last.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,10 +37,11 @@ func newIdentityHome(t *testing.T) (path string, withoutUUID, withUUID chain.Has
 		requireIdentity(t, path, nil, readOriginalUUID)
 }
 
+// requireIdentity returns the identity under which the replica can use an earlier claim.
 func requireIdentity(t *testing.T, path string, records [][]byte, readUUID func() (string, error)) chain.Hash {
 	identity, err := resolveIdentity(path, ":26680", records, readUUID)
 	require.NoError(t, err)
-	return identity
+	return cmp.Or(identity.Identity, identity.Fingerprint)
 }
 
 func newLog(version uint32, identity chain.Hash) [][]byte {

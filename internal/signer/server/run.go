@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +15,14 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 )
+
+// StateHomeVariable names the XDG directory for the state of a user's programs.
+const StateHomeVariable = "XDG_STATE_HOME"
+
+// GetUserStateDirectory returns the Options.StateDirectory of the current user.
+func GetUserStateDirectory() string {
+	return filepath.Join(cmp.Or(os.Getenv(StateHomeVariable), os.Getenv("HOME")+"/.local/state"), "haltsafe")
+}
 
 // Options override the replica's configuration file.
 type Options struct {
@@ -25,6 +34,8 @@ type Options struct {
 	VMClockPath string
 	// PlatformUUID defaults to the value of PlatformUUIDVariable.
 	PlatformUUID string
+	// StateDirectory, if set, lies outside the home, and receives the external marker of its log.
+	StateDirectory string
 }
 
 // Run serves the replica in homePath until ctx ends, and then returns nil. It returns an error if a

@@ -61,9 +61,10 @@ type Log struct {
 	needsRepair bool
 	failure     error
 
-	marker        *os.File // nil until the first Compact
-	positionCount int
-	positionTime  time.Time
+	marker             *os.File // nil until the first Compact
+	externalMarkerPath string
+	positionCount      int
+	positionTime       time.Time
 
 	payload, sectors []byte // reused buffers
 }
@@ -85,6 +86,11 @@ func Create(fileSystem vfs.FS, directory string, records [][]byte) error {
 // call Compact before Append, with a snapshot that records recovery.Sign.
 // Until that snapshot is durable, every Open reports a sign again.
 func Open(fileSystem vfs.FS, directory string) (*Log, Recovery, error) {
+	return OpenWithMarker(fileSystem, directory, "")
+}
+
+// OpenWithMarker is Open with an external marker, unless externalMarkerPath is empty.
+func OpenWithMarker(fileSystem vfs.FS, directory, externalMarkerPath string) (*Log, Recovery, error) {
 	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, Recovery{}, fmt.Errorf("create signer log directory: %w", err)
 	}
@@ -96,7 +102,7 @@ func Open(fileSystem vfs.FS, directory string) (*Log, Recovery, error) {
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("%w: directory %s: %w", ErrLocked, directory, err)
 	}
-	log := &Log{fileSystem: fileSystem, directory: directory, lock: lock}
+	log := &Log{fileSystem: fileSystem, directory: directory, lock: lock, externalMarkerPath: externalMarkerPath}
 	recovery, err := log.recoverRecords()
 	if err != nil {
 		return nil, Recovery{}, errors.Join(fmt.Errorf("read signer log in %s: %w", directory, err), log.Close())

@@ -8,16 +8,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The marker is a file beside the log's directory, which names the last durable batch. It stays when that directory is
-// replaced, by any means. It is never synced, so it can only lag.
+// A marker is a file outside the log's directory, which names the last durable batch. It stays when that directory is
+// replaced, by any means. It is never synced, so it can only lag. One lies beside the directory. The external one also
+// outlasts a replacement of the parent, and is written together with the position files.
 const (
 	markerSuffix = ".position"
 	markerFormat = "%020d %020d\n"
 )
 
-// readMarker returns zero if there is none.
-func (l *Log) readMarker() (id batchID) {
-	file, err := l.fileSystem.Open(filepath.Clean(l.directory) + markerSuffix)
+// readMarker returns the later marker, or zero if there is none.
+func (l *Log) readMarker() batchID {
+	id := l.readMarkerFile(filepath.Clean(l.directory) + markerSuffix)
+	if l.externalMarkerPath != "" {
+		if external := l.readMarkerFile(l.externalMarkerPath); external.isAfter(id) {
+			return external
+		}
+	}
+	return id
+}
+
+func (l *Log) readMarkerFile(path string) (id batchID) {
+	file, err := l.fileSystem.Open(path)
 	if err != nil {
 		return batchID{}
 	}
@@ -34,6 +45,17 @@ func (l *Log) writeMarker() {
 		l.marker, _ = os.OpenFile(filepath.Clean(l.directory)+markerSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
 	}
 	if l.marker != nil {
-		_, _ = l.marker.WriteAt(fmt.Appendf(nil, markerFormat, l.lastBatch.generation, l.lastBatch.sequence), 0)
+		l.writeMarkerFile(l.marker)
 	}
+}
+
+func (l *Log) writeExternalMarker() {
+	if file, err := os.OpenFile(l.externalMarkerPath, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		l.writeMarkerFile(file)
+		_ = file.Close()
+	}
+}
+
+func (l *Log) writeMarkerFile(file *os.File) {
+	_, _ = file.WriteAt(fmt.Appendf(nil, markerFormat, l.lastBatch.generation, l.lastBatch.sequence), 0)
 }

@@ -83,6 +83,7 @@ func (l *Log) recordPosition() error {
 		return nil
 	}
 	l.positionTime = time.Now()
+	l.writeExternalMarker()
 	current := fmt.Sprintf(positionNameFormat, l.lastBatch.generation, l.lastBatch.sequence)
 	if err := writePositionFile(l.getPath(current)); err != nil {
 		return err

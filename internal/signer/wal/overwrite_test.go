@@ -86,3 +86,24 @@ func TestRestoreThatKeepsInodesCountsAsRestore(t *testing.T) {
 		require.Equal(t, SignNone, reopenLog(t, directory), name)
 	}
 }
+
+func TestExternalMarkerRevealsRestoreOfWholeHome(t *testing.T) {
+	for name, scripts := range map[string][2]string{
+		"mv back": {"mv home backup && cp -a backup home", "rm -r home && mv backup home"},
+		"rsync with deletion": {"cp -a home backup", `cp -a backup/. home/
+			for file in home/data/*; do test -e backup/${file#home/} || rm $file; done`},
+	} {
+		root := t.TempDir()
+		directory := filepath.Join(root, "home", "data")
+		require.NoError(t, Create(vfs.Default, directory, nil))
+		var signs []RestoreEvidence
+		for _, script := range []string{"true", scripts[0], scripts[1], "mv home other && mv other home"} {
+			require.NoError(t, exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"; `+script, root).Run())
+			log, recovery, err := OpenWithMarker(vfs.Default, directory, filepath.Join(root, "marker"))
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(log.Compact(nil), log.Close()))
+			signs = append(signs, recovery.Sign)
+		}
+		require.Equal(t, []RestoreEvidence{SignCopied, SignNone}, signs[2:], name)
+	}
+}

@@ -108,8 +108,10 @@ func (c *Cluster) StartAll(ctx context.Context) error {
 func (c *Cluster) StartReplica(replica, home string) error {
 	process := supervisor.NewProcess(supervisor.Command{
 		Executable: c.Executable, LogPath: c.GetLogPath(replica),
-		Environment: []string{c.getEnvironment(), server.PlatformUUIDVariable + "=test"},
-		Arguments:   []string{"signer", "start", "--home", home, "--metrics-listen", c.GetMetricsAddress(replica)},
+		Environment: []string{
+			c.getEnvironment(), server.PlatformUUIDVariable + "=test", server.StateHomeVariable + "=" + os.DevNull,
+		},
+		Arguments: []string{"signer", "start", "--home", home, "--metrics-listen", c.GetMetricsAddress(replica)},
 	})
 	c.processes[replica] = append(c.processes[replica], process)
 	return process.Start()

@@ -1,0 +1,22 @@
+//go:build integration
+
+package admin_test
+
+import "testing"
+
+func TestHomeThatIsRenamedBackCountsAsRestored(t *testing.T) {
+	d := newDeployment(t)
+	d.Export("XDG_STATE_HOME", d.Join("state"))
+	d.startCluster("main", "a")
+	d.launchChain(minorPower)
+	d.stop("main/a")
+	d.Run("mv main/a backup; cp -a backup main/a")
+	d.start("main/a")
+	d.waitForPrecommit()
+	for _, step := range [][2]string{{"true", "intact"}, {"rm -r main/a; mv backup main/a", "restored"}} {
+		d.stop("main/a", "primary", "standby")
+		d.Run(step[0])
+		d.start("main/a")
+		d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq -r '.keys[0].state'", "^"+step[1]+"$")
+	}
+}

@@ -1,0 +1,43 @@
+//go:build integration
+
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/haltsafe/haltsafe/internal/signer/server"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+func TestDiskImageFromBeforeUpgradeCountsAsMoved(t *testing.T) {
+	if _, err := os.ReadFile("/sys/class/dmi/id/product_uuid"); err == nil {
+		t.Skip("the release can read the platform UUID, which takes precedence over the test's")
+	}
+	n := newNetwork(t, secondRelease)
+	n.startValidators()
+	waitForHeight(t, n.getClient(0), 10)
+	n.Run("mkdir image; cp -a signer1/a/{config,keys} image; mkdir image/data; cp signer1/a/data/log.? image/data")
+	installUpgrade(t, n.Shell)
+	for _, home := range replicaHomes {
+		n.kill[home]()
+		n.startReplica(home)
+		n.Run("haltsafe signer status --wait 2m --home " + filepath.Dir(home) + "/admin")
+		n.waitUntilAllKeysSign()
+	}
+	waitForHeight(t, n.getClient(0), getHeight(t, n.getClient(0))+20)
+
+	for _, name := range []string{"node2", "signer1/a"} {
+		n.kill[name]()
+	}
+	n.Run("rm -r signer1/a; mv image signer1/a")
+	n.Export(server.PlatformUUIDVariable, "clone")
+	n.startReplica("signer1/a")
+	shell.WaitUntil(t, "the image needs a confirmation", func() bool {
+		screen, _ := n.Try("haltsafe signer status --home signer1/admin")
+		return strings.Contains(screen, "confirm-moved")
+	})
+	n.requireNoConflictingSignature()
+}
