@@ -10,7 +10,8 @@ backups also pauses for up to 3 s.
 
 **Fix.** When its origin or its holder disconnects, a transaction is written to the file at once.
 
-**Test.** `TestPostponedTakeoverSurvivesACrash`, `TestLastCopyIsSavedWithoutWaitingForARepair`.
+**Test.** `TestPostponedTakeoverSurvivesACrash`, `TestLastCopyIsSavedWithoutWaitingForARepair`, and
+`TestPostponedTakeoverSurvivesTheHoldersCrash` through the binary.
 
 **Cost.** One durable write for each such disconnection.
 

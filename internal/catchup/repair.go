@@ -88,6 +88,9 @@ func (s *Syncer) repairDamage(ctx context.Context) error {
 			}
 		}
 		s.repairProblem.Store(problem)
+		if !s.hasBuiltInApplication() {
+			s.updateUnobtainableHeight(ctx, ranges, hasProgressed)
+		}
 	}
 	return ctx.Err()
 }
@@ -147,16 +150,24 @@ func (s *Syncer) fetchStateInGap(
 	return proof.state, err
 }
 
-// repairBatch takes one batch from the peer that has answered a range request, so that wrong data has a known source.
-func (s *Syncer) repairBatch(ctx context.Context, answer *reply, damage store.Damage) (err error) {
-	peer, firstHeight, lastHeight := answer.peer, answer.Base, answer.Height
+// getHeldRange returns the heights of damage that the answer to a range request offers.
+func getHeldRange(answer *reply, damage store.Damage) (firstHeight, lastHeight int64, isUsable bool) {
+	firstHeight, lastHeight = answer.Base, answer.Height
 	if answer.IntactFirstHeight > 0 {
 		firstHeight, lastHeight = answer.IntactFirstHeight, answer.IntactLastHeight
 	}
 	firstHeight, lastHeight = max(firstHeight, damage.FirstHeight), min(lastHeight, damage.LastHeight)
+	isUsable = firstHeight < lastHeight || firstHeight == lastHeight && lastHeight == damage.LastHeight
+	return firstHeight, lastHeight, isUsable
+}
+
+// repairBatch takes one batch from the peer that has answered a range request, so that wrong data has a known source.
+func (s *Syncer) repairBatch(ctx context.Context, answer *reply, damage store.Damage) (err error) {
+	peer := answer.peer
+	firstHeight, lastHeight, isUsable := getHeldRange(answer, damage)
 	var after *chain.State
 	switch {
-	case lastHeight < firstHeight || lastHeight == firstHeight && lastHeight < damage.LastHeight:
+	case !isUsable:
 		return errNoPeer
 	case lastHeight < damage.LastHeight:
 		lastHeight-- // No header proves the results of the peer's last block.

@@ -42,6 +42,8 @@ type Config struct {
 	OnCommit func(*Committed)
 	// LockMempool, if set, suspends CheckTx from before the application's Commit until OnCommit has returned.
 	LockMempool func() (unlock func())
+	// ReleaseBlocks, if set, may lower the height below which blocks are pruned.
+	ReleaseBlocks func(retainHeight int64) int64
 }
 
 // Committed describes a block that is stored and executed, or a restored snapshot.

@@ -26,6 +26,9 @@ func (e *Executor) pruneBlocks(height, applicationRetainHeight int64) error {
 	if pinned := e.pinnedHeight.Load(); 0 < pinned && pinned < retainHeight {
 		retainHeight = max(pinned, e.config.Store.FindHeightBefore(retainHeight, maxPinnedBytes))
 	}
+	if e.config.ReleaseBlocks != nil {
+		retainHeight = e.config.ReleaseBlocks(retainHeight)
+	}
 	return e.config.Store.Prune(retainHeight)
 }
 

@@ -51,6 +51,10 @@ type Options struct {
 	Blocks      Blocks
 	// Path is the file of pending transactions.
 	Path string
+	// PrunedHashesPath, if set, is the directory for the hashes of an external application's pruned transactions.
+	PrunedHashesPath string
+	// GetUnobtainableHeight, which may be nil, returns a height up to which no peer supplies the missing blocks.
+	GetUnobtainableHeight func() int64
 	// GetUpcomingProposers returns the validators that are expected to build the next count blocks.
 	GetUpcomingProposers func(count int) []chain.Address
 	// IsCurrent reports whether the node follows the chain, so that it could take over a peer's transactions.
@@ -75,6 +79,7 @@ type Mempool struct {
 	orphanSignal chan struct{}
 	checkState
 	pendingFile
+	pruned prunedHashes
 
 	mutex sync.Mutex
 	pool
@@ -104,6 +109,7 @@ func New(host *p2p.Host, options Options) *Mempool {
 		},
 		demand:  demand{medianPriority: math.Inf(1)},
 		backups: newBackupStore(), pendingFile: pendingFile{compactionSignal: make(chan struct{}, 1)},
+		pruned:     prunedHashes{signal: make(chan struct{}, 1)},
 		checkState: checkState{recheckSignal: make(chan struct{}, 1)},
 		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
 		inbox:      newInbox(), transit: transit{sentBytes: map[chain.Address]int{}},
@@ -123,6 +129,7 @@ func (m *Mempool) Run(ctx context.Context) error {
 	goroutines.Go(func() { m.repairBackups(ctx) })
 	goroutines.Go(func() { m.compactFile(ctx) })
 	goroutines.Go(func() { m.adoptInBackground(ctx) })
+	goroutines.Go(func() { m.maintainPrunedHashes(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

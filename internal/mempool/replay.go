@@ -22,6 +22,7 @@ const (
 
 // Blocks is the part of store.Store that the mempool reads.
 type Blocks interface {
+	Base() int64
 	FindTransactions(hash chain.Hash) ([]store.Location, error)
 	LoadBlock(height int64) (*chain.Block, chain.BlockID, error)
 }
@@ -114,18 +115,21 @@ func (m *Mempool) moveToOrphans(moved *entry) *backup {
 		backup{transaction: moved.transaction, addedHeight: moved.addedHeight, checkedHeight: m.height})
 }
 
-// searchStoredBlocks returns ErrCommitted if a retained block holds transaction.
+// searchStoredBlocks returns ErrCommitted if a retained or pruned block holds transaction.
 func (m *Mempool) searchStoredBlocks(transaction []byte, height int64) error {
-	locations, err := m.options.Blocks.FindTransactions(hashTransaction(transaction))
+	hash, unobtainableHeight := hashTransaction(transaction), height-maxDamageAgeBlocks-1
+	if m.options.GetUnobtainableHeight != nil {
+		unobtainableHeight = max(unobtainableHeight, m.options.GetUnobtainableHeight())
+	}
+	locations, err := m.options.Blocks.FindTransactions(hash)
 	damage, isDamage := errors.AsType[store.Damage](err)
 	switch {
 	case len(locations) > 0:
 		return ErrCommitted
-	case err == nil || isDamage && damage.LastHeight < height-maxDamageAgeBlocks:
-		return nil
+	case err == nil || isDamage && damage.LastHeight <= unobtainableHeight:
+		return m.searchPrunedHashes(hash)
 	}
-	return fmt.Errorf("%w; retry later, use another node or, if no peer has those blocks, lower "+
-		"storage.retain_blocks to that of the peers: %w", ErrMissingBlocks, err)
+	return fmt.Errorf("%w; retry later or use another node: %w", ErrMissingBlocks, err)
 }
 
 // checkSkippedBlocks removes the orphans that blocks up to skippedHeight hold, and raises the checkedHeight of the

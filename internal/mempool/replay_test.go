@@ -28,6 +28,8 @@ func (b *testBlocks) addBlock(height int, texts ...string) [][]byte {
 	return toBytes(texts...)
 }
 
+func (*testBlocks) Base() int64 { return 1 }
+
 func (b *testBlocks) getHeight() int64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -25,6 +25,7 @@ import (
 type sequenceApplication struct {
 	abci.BaseApplication
 	height, nextSequence, checkedSequence  int64
+	offeredHeight                          int64
 	otherCount                             atomic.Int64
 	finalizedSequence, finalizedOtherCount int64
 	// isRefusing is shared by all applications but the first, as if only that one had seen a predecessor.
@@ -82,7 +83,35 @@ func (a *sequenceApplication) Commit(context.Context, *abci.RequestCommit) (*abc
 	a.height++
 	a.nextSequence, a.checkedSequence = a.finalizedSequence, a.finalizedSequence
 	a.otherCount.Add(a.finalizedOtherCount)
-	return &abci.ResponseCommit{}, nil
+	return &abci.ResponseCommit{RetainHeight: a.height}, nil
+}
+
+// ListSnapshots offers a recent height, which is the whole state until a transaction has executed.
+func (a *sequenceApplication) ListSnapshots(
+	context.Context, *abci.RequestListSnapshots,
+) (*abci.ResponseListSnapshots, error) {
+	snapshot := &abci.Snapshot{Height: uint64(max(0, a.height-2)), Chunks: 1}
+	return &abci.ResponseListSnapshots{Snapshots: []*abci.Snapshot{snapshot}}, nil
+}
+
+func (*sequenceApplication) LoadSnapshotChunk(
+	context.Context, *abci.RequestLoadSnapshotChunk,
+) (*abci.ResponseLoadSnapshotChunk, error) {
+	return &abci.ResponseLoadSnapshotChunk{Chunk: []byte{0}}, nil
+}
+
+func (a *sequenceApplication) OfferSnapshot(
+	_ context.Context, request *abci.RequestOfferSnapshot,
+) (*abci.ResponseOfferSnapshot, error) {
+	a.offeredHeight = int64(request.Snapshot.Height)
+	return &abci.ResponseOfferSnapshot{Result: abci.ResponseOfferSnapshot_ACCEPT}, nil
+}
+
+func (a *sequenceApplication) ApplySnapshotChunk(
+	context.Context, *abci.RequestApplySnapshotChunk,
+) (*abci.ResponseApplySnapshotChunk, error) {
+	a.height = a.offeredHeight
+	return &abci.ResponseApplySnapshotChunk{Result: abci.ResponseApplySnapshotChunk_ACCEPT}, nil
 }
 
 func listSequences(count int) (transactions [][]byte) {
@@ -93,6 +122,10 @@ func listSequences(count int) (transactions [][]byte) {
 }
 
 func startExternalRun(t *testing.T) (*run, *sequenceApplication) {
+	return startPruningExternalRun(t, [4]int64{3600, 3600, 3600, 3600})
+}
+
+func startPruningExternalRun(t *testing.T, retainBlocks [4]int64) (*run, *sequenceApplication) {
 	var applications [4]sequenceApplication
 	// The path of a socket must be short.
 	directory, err := os.MkdirTemp("", "abci")
@@ -110,6 +143,7 @@ func startExternalRun(t *testing.T) (*run, *sequenceApplication) {
 	}
 	return startIdleRun(t, len(applications), 100, func(process *layout.Process, config *node.Config) {
 		config.ProxyApp = getAddress(process.Validator)
+		config.Storage.RetainBlocks = retainBlocks[process.Validator-1]
 	}), &applications[1]
 }
 

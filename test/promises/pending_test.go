@@ -3,6 +3,7 @@
 package promises_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -194,4 +195,36 @@ func TestBackfillGivesNoFalseFailure(t *testing.T) {
 		cancel()
 		require.NoError(t, err)
 	}
+}
+
+// No node is current without a signer, so the holder postpones its takeover. The crashes are one at a time.
+func TestPostponedTakeoverSurvivesTheHoldersCrash(t *testing.T) {
+	t.Parallel()
+	run := startIdleRun(t, 2, 200, nil)
+	waiting := run.signTransfer(0, 1)
+	run.submitUntilAccepted(run.nodes[0], waiting)
+	signers := run.network.FilterMembers(func(member *localnet.Member) bool {
+		return member.Role == layout.RoleOutsiderSigner
+	})
+	for _, signer := range signers {
+		signer.Supervised.Pause()
+	}
+	shell.WaitUntil(t, "the holder may be isolated", func() bool {
+		status, err := run.nodes[1].status.GetStatus(t.Context())
+		return err == nil && status.Liveness.MayBeIsolated
+	})
+	restartOrigin := run.applyFault(scenario.Kill, "node:1")
+	holder, err := run.network.SelectMembers([]string{"node:2"})
+	require.NoError(t, err)
+	shell.WaitUntil(t, "the holder saves the last copy", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(holder[0].Home, "data", "mempool"))
+		return bytes.Contains(saved, waiting)
+	})
+	run.applyFault(scenario.Kill, "node:2")()
+	restartOrigin()
+	for _, signer := range signers {
+		signer.Supervised.Resume()
+	}
+	run.submitUntilAccepted(run.nodes[1], run.signTransfer(0, 0))
+	run.requireCommitted(run.nodes[1], waiting)
 }

@@ -1,0 +1,92 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startPrunedHashes runs only the database in directory.
+func startPrunedHashes(t *testing.T, directory string, blocks *testBlocks) (mempool *Mempool, stop func()) {
+	mempool = &Mempool{options: newOptions(&plainApplication{}), pruned: prunedHashes{signal: make(chan struct{}, 1)}}
+	mempool.options.Blocks, mempool.options.PrunedHashesPath = blocks, directory
+	ctx, cancel := context.WithCancel(t.Context())
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { mempool.maintainPrunedHashes(ctx) })
+	t.Cleanup(goroutines.Wait)
+	return mempool, func() {
+		cancel()
+		goroutines.Wait()
+	}
+}
+
+func countKnownCommits(t *testing.T, mempool *Mempool, texts ...string) (count int) {
+	for _, transaction := range toBytes(texts...) {
+		err := mempool.searchStoredBlocks(transaction, 1)
+		for start := time.Now(); errors.Is(err, ErrMissingBlocks); err = mempool.searchStoredBlocks(transaction, 1) {
+			require.Less(t, time.Since(start), time.Minute, err)
+			time.Sleep(time.Millisecond)
+		}
+		if errors.Is(err, ErrCommitted) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestPrunedHashesSurviveRestartsAndDamage(t *testing.T) {
+	texts := make([]string, 5000)
+	for index := range texts {
+		texts[index] = fmt.Sprint(index)
+	}
+	flipByte := func(path string) error {
+		content, err := os.ReadFile(path)
+		content[len(content)/2] ^= 0xff
+		return errors.Join(err, os.WriteFile(path, content, 0o600))
+	}
+	for _, fault := range []struct {
+		pattern  string
+		apply    func(path string) error
+		minCount int
+	}{
+		{"LOG", os.Remove, 5000}, {"CURRENT", os.Remove, 5000}, {"MANIFEST-*", os.Remove, 5000},
+		{"MANIFEST-*", flipByte, 5000}, {"*.ldb", flipByte, 0}, {"*.ldb", os.Remove, 0},
+	} {
+		t.Run(fault.pattern, func(t *testing.T) {
+			directory, blocks := t.TempDir(), &testBlocks{}
+			blocks.addBlock(2, texts...)
+			mempool, stop := startPrunedHashes(t, directory, blocks)
+			require.Eventually(t, func() bool { return mempool.ReleaseBlocks(3) == 3 }, time.Minute, time.Millisecond)
+			stop()
+			blocks = &testBlocks{}
+			blocks.addBlock(1, "later")
+			mempool, stop = startPrunedHashes(t, directory, blocks)
+			require.Equal(t, len(texts), countKnownCommits(t, mempool, texts...))
+			require.Eventually(t, func() bool { return mempool.ReleaseBlocks(2) == 2 }, time.Minute, time.Millisecond)
+			stop()
+
+			paths, err := filepath.Glob(filepath.Join(directory, fault.pattern))
+			require.NoError(t, err)
+			require.NoError(t, fault.apply(paths[0]))
+			mempool, _ = startPrunedHashes(t, directory, &testBlocks{})
+			require.GreaterOrEqual(t, countKnownCommits(t, mempool, texts...), fault.minCount)
+			require.Equal(t, 1, countKnownCommits(t, mempool, "later"))
+			require.Zero(t, countKnownCommits(t, mempool, "new"))
+		})
+	}
+}
+
+func TestUnrecordedBlocksAreNotPruned(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	mempool, _ := startPrunedHashes(t, path, &testBlocks{})
+	require.Zero(t, mempool.ReleaseBlocks(3))
+	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("new"), 1), ErrMissingBlocks)
+}

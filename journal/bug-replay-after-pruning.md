@@ -1,0 +1,22 @@
+# An external application executed pruned bytes again
+
+**Found by.** The model that fixed the replay of retained bytes.
+
+**Symptom.** A committed transaction was resent after its node had pruned the block and restarted. An application without nonces executed it twice.
+
+**Cause.** The node knew only the transactions of its retained blocks.
+
+**Fix.** Before a block is pruned, a background task syncs 16 bytes of each transaction's hash to a LevelDB in `data/pruned`. Submissions
+search it after the blocks. If it cannot be opened, pruning and submissions wait, and consensus goes on. Damage costs the hashes of the damaged file.
+
+**Test.** `TestExternalApplicationExecutesPrunedBytesOnce` through the binary, `TestPrunedHashesSurviveRestartsAndDamage`, `TestUnrecordedBlocksAreNotPruned`.
+
+**Cost.** About 25 bytes for each transaction, for good, and pruning is one block later. The built-in application and archives record nothing.
+
+**Still open.** A node that restores a snapshot lacks the hashes of the blocks that it skips or discards (`test/known/replay_after_snapshot.py`).
+An ABCI snapshot has no list of transactions, and nothing proves a peer's list once the headers are pruned. To that node, old and new
+bytes look the same. A search at each proposer would narrow the case to chains whose proposer has also restored, but costs a read of
+every segment's index for every transaction of the chain.
+
+**Rejected.** Keeping the segments' index files: their 48 bits would refuse new transactions, and a search would grow without bound.
+Pebble ends the process on a failed write. LevelDB's default repair rebuilt a damaged table into one on which reads panic.
