@@ -12,3 +12,5 @@ they are decoded.
 **Tests:** `TestPassphraseNeedsLessMemoryThanReplicaHas`, `TestEmptyElementsAreRefusedBeforeDecoding`.
 
 **Cost and alternatives:** Guessing a passphrase costs half as much. An existing store keeps its factor until `signer change-passphrase`.
+Its file dictates 256 MiB, so at least one unlock must exceed the bound (`test/known/released_store_memory.py`). Rewriting it at a start
+was rejected: that would weaken a passphrase without its owner's consent.

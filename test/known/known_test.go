@@ -35,10 +35,10 @@ var expectedFailures = map[string]expectedFailure{
 
 	"former_passphrase.py":             {symptom: `the former passphrase signed with the later key`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
+	"released_store_memory.py":         {symptom: `the peak memory is \d+ MiB`},
 	"rotation_at_bare_quorum.py":       {symptom: `the chain halted until the fourth validator returned`},
 	"silent_replica.py":                {symptom: `with a and w running, the key missed heights`, isRace: true},
 	"slash_of_later_stake.py":          {symptom: `the unbonding is 4750000 after the slash`},
-	"new_majority_validator.py":        {symptom: `the chain halted until the last 0.9% returned`, isRace: true},
 	"stock_copy_of_earlier_release.py": {symptom: `votes with two timestamps: `, isRace: true},
 	"recovery_to_source.py":            {symptom: `the chain stays halted; .* third cluster resumes it: True`},
 	"removed_key_after_rotation.py":    {symptom: `signer recover printed .* but refuses this home`},

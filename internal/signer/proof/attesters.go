@@ -124,7 +124,9 @@ func (s *AttesterSet) CountEntries(entries []Entry, offset int) Tally {
 		member := &tally[index]
 		member.Validator = validators.At(index)
 		claims := s.claims.Get(member.PublicKey)
-		if claim := cmp.Or(claims.GetInForce(s.height+int64(offset)), claims.Latest); claim != nil {
+		inForce := claims.GetInForce(s.height + int64(offset))
+		member.IsUnclaimed = inForce == nil
+		if claim := cmp.Or(inForce, claims.Latest); claim != nil {
 			member.Operator = protocol.GetTag(claim.GetOperatorID())
 		}
 	}

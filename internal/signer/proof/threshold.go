@@ -58,6 +58,8 @@ type Member struct {
 	chain.Validator
 	// Operator is the tag of its operator ID. It is zero for a key that has neither claimed nor attested.
 	Operator uint64
+	// IsUnclaimed means that no claim of the key is in force in this set.
+	IsUnclaimed bool
 	// State is the best that it has attested.
 	State protocol.KeyState
 }
@@ -70,7 +72,11 @@ func (t Tally) SumPowers() Powers {
 	type powerByState [protocol.StateContinuous + 1]int64
 	var all powerByState
 	operators := make(map[uint64]powerByState, len(t))
+	unclaimedPowers := map[uint64]int64{}
 	for _, member := range t {
+		if member.IsUnclaimed && member.State == protocol.StateIntact {
+			unclaimedPowers[member.Operator] += member.Power
+		}
 		sums := operators[member.Operator]
 		sums[member.State] += member.Power
 		operators[member.Operator] = sums
@@ -81,7 +87,7 @@ func (t Tally) SumPowers() Powers {
 		Restored: all[protocol.StateRestored],
 	}
 	powers.Total = powers.SumAttested() + all[protocol.StateNone]
-	for _, sums := range operators {
+	for operator, sums := range operators {
 		weight := 2*sums[protocol.StateIntact] + sums[protocol.StateRestored]
 		absentOutside := all[protocol.StateNone] - sums[protocol.StateNone]
 		// Nothing protects against the rollback of an operator above 2/3, so it does not wait for keys of unknown
@@ -89,7 +95,11 @@ func (t Tally) SumPowers() Powers {
 		if 3*weight > 4*powers.Total {
 			absentOutside -= operators[0][protocol.StateNone]
 		}
-		if absentOutside > 0 {
+		// Power applies before a first claim can, so such an operator enters a live chain through a halt proof. It needs
+		// over 2/3 of the other power, as that chain did.
+		otherPower := powers.Total - unclaimedPowers[operator]
+		isEntering := 3*otherPower < powers.Total && 3*absentOutside < otherPower
+		if absentOutside > 0 && !isEntering {
 			powers.LargestOperatorWeight = max(powers.LargestOperatorWeight, weight)
 		}
 	}

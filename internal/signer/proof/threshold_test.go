@@ -26,6 +26,11 @@ func newMember(operator uint64, power int64, state protocol.KeyState) proof.Memb
 func TestThresholds(t *testing.T) {
 	const fails, waits, holds = proof.Insufficient, proof.SufficientAfterGrace, proof.Sufficient
 	m := newMember
+	newUnclaimed := func(power int64, state protocol.KeyState) proof.Member {
+		member := newMember(1, power, state)
+		member.IsUnclaimed = true
+		return member
+	}
 	for name, testCase := range map[string]struct {
 		expected proof.Verdict
 		tally    proof.Tally
@@ -51,6 +56,11 @@ func TestThresholds(t *testing.T) {
 		"under 2/3 restored":      {holds, proof.Tally{m(1, 199, restored), m(2, 101, intact)}},
 		"2/3 restored":            {fails, proof.Tally{m(1, 200, restored), m(2, 100, continuous)}},
 		"over 2/3 and an unknown": {waits, proof.Tally{m(1, 201, intact), m(0, 99, absent)}},
+		"over 2/3 claimed":        {fails, proof.Tally{m(1, 270, intact), m(2, 21, continuous), m(3, 9, absent)}},
+		"over 2/3 enters":         {waits, proof.Tally{newUnclaimed(270, intact), m(2, 21, continuous), m(3, 9, absent)}},
+		"enters a halted chain":   {fails, proof.Tally{newUnclaimed(270, intact), m(2, 20, continuous), m(3, 10, absent)}},
+		"enters restored":         {fails, proof.Tally{newUnclaimed(270, restored), m(2, 29, continuous), m(3, 1, absent)}},
+		"2/3 enters":              {fails, proof.Tally{newUnclaimed(200, intact), m(2, 99, continuous), m(3, 1, absent)}},
 		"2/3 and an unknown":      {fails, proof.Tally{m(1, 200, intact), m(2, 50, intact), m(0, 50, absent)}},
 	} {
 		require.Equal(t, testCase.expected, testCase.tally.SumPowers().GetVerdict(), name)
@@ -68,6 +78,7 @@ func TestThresholdsAreSafeInFaultModel(t *testing.T) {
 		for range rapid.IntRange(1, 8).Draw(t, "count") {
 			member := newMember(rapid.Uint64Range(1, 5).Draw(t, "operator"), rapid.Int64Range(1, 6).Draw(t, "power"),
 				protocol.KeyState(rapid.IntRange(0, 3).Draw(t, "state")))
+			member.IsUnclaimed = rapid.Bool().Draw(t, "unclaimed")
 			fault := rapid.SampledFrom([]int{truthful, truthful, byzantine, silentlyRolledBack}).Draw(t, "fault")
 			switch {
 			case member.State == restored && fault != byzantine:

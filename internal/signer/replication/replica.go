@@ -79,6 +79,8 @@ type Replica struct {
 	nextJoinIndex int
 	// nextTakeover is the earliest time at which a passive stock node's request may be due, or zero.
 	nextTakeover time.Duration
+	// nextRootReport is the earliest time at which a trust root awaits its event, or zero.
+	nextRootReport time.Duration
 	// nextReadDeadline is the earliest of the majority reads, or zero.
 	nextReadDeadline       time.Duration
 	lastReadID, frameCount uint64
@@ -255,6 +257,12 @@ func (r *Replica) HandleTick(now time.Duration) {
 			r.retryDeferred(key)
 		}
 	}
+	if r.nextRootReport != 0 && now >= r.nextRootReport {
+		r.nextRootReport = 0
+		for _, id := range sortKeys(r.chains) {
+			r.reportTrustRoot(r.chains[id])
+		}
+	}
 	if r.nextReadDeadline != 0 && now >= r.nextReadDeadline {
 		r.expireReads()
 	}
@@ -279,7 +287,7 @@ func (r *Replica) Flush() Output {
 	if r.restoreEvidence != "" {
 		return Output{RestoreEvidence: r.restoreEvidence}
 	}
-	output.Deadline = getEarliest(r.nextTakeover, r.nextReadDeadline)
+	output.Deadline = getEarliest(r.nextTakeover, getEarliest(r.nextReadDeadline, r.nextRootReport))
 	if len(r.peers) > 0 {
 		output.Deadline = getEarliest(output.Deadline, max(r.nextHeartbeat, 1))
 	}

@@ -78,3 +78,21 @@ func TestSilentReplicaStaysMemberBesideFencedPeer(t *testing.T) {
 		requireSigned(t, a, newPrevote(1, 0, blockX))
 	}
 }
+
+// A and the witness see the same as if B had died during the silence of A. So they cannot sign in that case either.
+func TestSilentReplicaDoesNotRejoinThroughOnePeer(t *testing.T) {
+	world, _, a, b, w := startTrio(t, testKey)
+	world.Isolate(a)
+	world.Advance(3 * time.Second)
+	world.Isolate(w)
+	world.Advance(3 * time.Second)
+	proveHalt(0, a)
+	requireSigned(t, a, newPrecommit(1, 2, blockX))
+	world.InFlight = nil
+
+	revertMemory(t, a)
+	world.Isolate(b)
+	world.Advance(3 * time.Second)
+	requireUnsigned(t, ask(a, newPrecommit(1, 2, noBlock)))
+	require.Empty(t, a.RestoreEvidence, "only the silence protects the slot")
+}

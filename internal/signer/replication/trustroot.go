@@ -166,7 +166,11 @@ func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 
 // reportTrustRoot emits the event of the last raise, once rootEventInterval allows it.
 func (r *Replica) reportTrustRoot(state *chainState) {
-	if root := &state.root; state.isRootUnreported && r.now >= state.nextRootEvent {
+	switch root := &state.root; {
+	case !state.isRootUnreported:
+	case r.now < state.nextRootEvent:
+		r.nextRootReport = getEarliest(r.nextRootReport, state.nextRootEvent)
+	default:
 		state.isRootUnreported = false
 		if root.Height > 0 {
 			state.nextRootEvent = r.now + rootEventInterval

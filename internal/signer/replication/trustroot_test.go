@@ -3,6 +3,7 @@ package replication_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -171,4 +172,15 @@ func TestLaggingNodeDoesNotMakeStatusAskForAPin(t *testing.T) {
 	obsolete := protocol.NodeFrame{HeightProofs: [][]byte{newForgedChain(world, 3).EncodeHeight(3)}}
 	require.Contains(t, sendFrame(a, testKey, obsolete).getError(), "trust root")
 	require.Nil(t, getStatus(a).Fence)
+}
+
+func TestLastTrustRootBeforeHaltIsReported(t *testing.T) {
+	world, cluster := startCluster(t, 1, testKey)
+	replica := cluster.Replicas[0]
+	for _, height := range []int64{3, 4} {
+		advanceChain(world, height)
+		world.PinTrustRoot(world.Chain.State)
+	}
+	world.Advance(2 * time.Minute)
+	require.Contains(t, replica.Events[len(replica.Events)-1].Detail, "trusted height 4")
 }
