@@ -111,21 +111,50 @@ func queryValue[Value any](ctx context.Context, node *Client, path string, data 
 func QueryState[Value any](
 	ctx context.Context, node *Client, path string, data []byte,
 ) (value Value, height int64, err error) {
-	if path != app.QueryValidators || len(data) > 0 {
+	var merged any
+	switch {
+	case path == app.QueryValidators && len(data) == 0:
+		merged, height, err = node.queryValidatorPages(ctx)
+	case path == app.QueryDelegations && len(data) == len(Address{}):
+		// A node of an earlier release knows no pages.
+		value, height, err = queryPage[Value](ctx, node, path, data)
+		if err == nil || !strings.Contains(err.Error(), "next_cursor") {
+			return value, height, err
+		}
+		merged, height, err = node.queryDelegationPages(ctx, Address(data))
+	default:
 		return queryPage[Value](ctx, node, path, data)
 	}
-	// The list only grows at its end, so pages of different heights have each validator once.
-	validators := []json.RawMessage{}
-	for isFull := true; isFull; {
-		page, pageHeight, err := queryPage[[]json.RawMessage](ctx, node, path, fmt.Append(nil, len(validators)))
-		if err != nil {
-			return value, pageHeight, err
-		}
-		validators, height, isFull = append(validators, page...), pageHeight, len(page) == app.ValidatorsPerPage
+	if err != nil {
+		return value, height, err
 	}
-	encoded, err := json.Marshal(validators)
+	encoded, err := json.Marshal(merged)
 	err = errors.Join(err, json.Unmarshal(encoded, &value))
 	return value, height, err
+}
+
+// queryValidatorPages has each validator once even if the pages are of different heights: the list only grows.
+func (c *Client) queryValidatorPages(ctx context.Context) (validators []json.RawMessage, height int64, err error) {
+	validators = []json.RawMessage{}
+	for isFull := true; isFull && err == nil; {
+		var page []json.RawMessage
+		page, height, err = queryPage[[]json.RawMessage](ctx, c, app.QueryValidators, fmt.Append(nil, len(validators)))
+		validators, isFull = append(validators, page...), len(page) == app.ValidatorsPerPage
+	}
+	return validators, height, err
+}
+
+func (c *Client) queryDelegationPages(ctx context.Context, delegator Address) (Delegations, int64, error) {
+	merged := Delegations{Delegations: []app.DelegationView{}, Unbondings: []app.UnbondingView{}}
+	for cursor := ""; ; {
+		data := fmt.Appendf(nil, "%v:%s", delegator, cursor)
+		page, height, err := queryPage[app.DelegationsPage](ctx, c, app.QueryDelegations, data)
+		merged.Delegations = append(merged.Delegations, page.Delegations...)
+		merged.Unbondings = append(merged.Unbondings, page.Unbondings...)
+		if cursor = page.NextCursor; cursor == "" || err != nil {
+			return merged, height, err
+		}
+	}
 }
 
 func queryPage[Value any](

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -75,6 +76,8 @@ func (s *state) answerAddressQuery(path string, data []byte) ([]byte, error) {
 	var address Address
 	if len(data) == len(address) {
 		address = Address(data)
+	} else if text, cursor, isPaged := bytes.Cut(data, []byte(":")); isPaged && path == QueryDelegations {
+		return s.encodeDelegationsPage(text, cursor)
 	} else if err := address.UnmarshalText(data); err != nil {
 		return nil, err
 	}
@@ -89,7 +92,7 @@ func (s *state) answerAddressQuery(path string, data []byte) ([]byte, error) {
 		}
 		return json.Marshal(s.newValidatorView(address, record))
 	default:
-		return json.Marshal(s.newDelegationsView(address))
+		return s.encodeDelegations(address)
 	}
 }
 
@@ -160,22 +163,6 @@ func (s *state) newValidatorView(address Address, record validator) ValidatorVie
 	}
 	if pending, isRotating := s.rotations.Get(address); isRotating {
 		view.NextKeyAddress = new(transaction.DeriveAddress(pending.NextKey))
-	}
-	return view
-}
-
-func (s *state) newDelegationsView(delegator Address) DelegationsView {
-	view := DelegationsView{Delegations: []DelegationView{}, Unbondings: []UnbondingView{}}
-	for key, record := range s.delegations.Select(func(key, _ []byte) bool { return matchDelegator(key, delegator) }) {
-		target, _ := s.validators.Get(key.Validator)
-		view.Delegations = append(view.Delegations, DelegationView{
-			key.Validator, record.Stake, target.RewardIndex.computeReward(record.RewardIndex, record.Stake),
-		})
-	}
-	for _, entry := range s.unbondings.Select(func(_, value []byte) bool { return matchDelegator(value, delegator) }) {
-		view.Unbondings = append(view.Unbondings, UnbondingView{
-			entry.Key.Validator, entry.Amount, s.getCompletionHeight(entry),
-		})
 	}
 	return view
 }

@@ -26,6 +26,8 @@ var publishedEventTypes = []string{
 
 // event is one notification, shared by every subscription that it matches.
 type event struct {
+	// id is the index of its transaction, or negative for an event of the whole block.
+	id         int
 	eventType  string
 	attributes map[string][]string
 	// encode returns the data and events members of CometBFT's ResultEvent, and its closing brace.
@@ -203,6 +205,9 @@ func (v *blockView) listBlockEvents() []*event {
 			return cmtjson.Marshal(cmttypes.EventDataValidatorSetUpdates{ValidatorUpdates: updates})
 		}))
 	}
+	for index, created := range events {
+		created.id = -1 - index
+	}
 	return events
 }
 
@@ -253,6 +258,7 @@ func (v *blockView) newTransactionEvent(index int) *event {
 		encodedResult, err := cmtjson.Marshal(result)
 		return encodeTransactionEventData(v.Header.Height, index, v.Transactions[index], encodedResult), err
 	})
+	created.id = index
 	created.addAttribute(cmttypes.TxHashKey, v.getHashes()[index].String())
 	created.addAttribute(cmttypes.TxHeightKey, strconv.FormatInt(v.Header.Height, 10))
 	return created

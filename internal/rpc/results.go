@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	abci "github.com/cometbft/cometbft/abci/types"
+
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
@@ -35,7 +37,10 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 	results, events := view.results, view.results.Events
 	members := []member{{"height", view.Header.Height}}
 	// The first page has the transactions, and the others have the events of the block.
-	pageCount := 1 + max(1, (len(events)+eventsPerPage-1)/eventsPerPage)
+	pageCount := 1 + (len(events)+eventsPerPage-1)/eventsPerPage
+	if !view.hasAllEvents {
+		pageCount = max(pageCount, 2) // An audit must meet the refusal.
+	}
 	errTooLarge := fmt.Errorf("the results of block %d exceed one reply; request them with page=1 to page=%d",
 		view.Header.Height, pageCount)
 	switch page := params.Page; {
@@ -45,10 +50,10 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 	case *page < 1 || *page > jsonrpc.Integer(pageCount):
 		return nil, fmt.Errorf("page is %d, expected 1 to %d", *page, pageCount)
 	case *page == 1:
-		events = nil
+		events = []abci.Event{}
 	default:
 		events = events[int(*page-2)*eventsPerPage:]
-		events, transactionResults = events[:min(len(events), eventsPerPage)], json.RawMessage("null")
+		events, transactionResults = events[:min(len(events), eventsPerPage)], json.RawMessage("[]")
 	}
 	if params.Page != nil {
 		members = append(members, member{"page_count", pageCount})

@@ -30,6 +30,7 @@ type Server struct {
 	blocks         *blockCache
 	genesis        *genesisDocuments
 	subscriptions  subscriptionTable
+	eventBuffers   eventBuffers
 	history        signingHistoryCache
 	publication
 }
@@ -51,6 +52,7 @@ func NewServer(config Config, backend Backend) *Server {
 	}
 	server.nextCommit.Store(new(make(chan struct{})))
 	server.latestState.Store(backend.GetState())
+	server.eventBuffers.byHeight = map[int64]*blockEvents{}
 	server.syncSignal = make(chan struct{}, 1)
 	server.transport = jsonrpc.NewServer(
 		server.requireTrustedChain(server.listMethods()),

@@ -33,8 +33,8 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 	result := &rpcclient.Status{
 		NodeInfo: describeNode(state.ChainID, node.ID, node.PeerAddress, node.Moniker),
 		SyncInfo: coretypes.SyncInfo{
-			LatestBlockHash: state.LastBlockID.ToComet().Hash, LatestBlockHeight: state.Height,
-			LatestBlockTime: state.LastBlockID.Timestamp(), EarliestBlockTime: state.LastBlockID.Timestamp(),
+			LatestBlockHeight: state.Height,
+			LatestBlockTime:   state.LastBlockID.Timestamp(), EarliestBlockTime: state.LastBlockID.Timestamp(),
 			CatchingUp: status.IsCatchingUp,
 		},
 		HaltsafeVersion: node.Version,
@@ -42,7 +42,8 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 		Liveness: s.describeLiveness(status),
 		Signer:   describeSigner(status.Signer),
 	}
-	// A store without blocks, at genesis or after a snapshot restore, leaves these fields empty.
+	// The store has no block at genesis or after a snapshot restore. CosmJS cannot connect if either hash is empty.
+	result.SyncInfo.LatestBlockHash, result.SyncInfo.LatestAppHash = state.LastBlockID.Hash[:], new(chain.Hash)[:]
 	latest, latestErr := s.blocks.loadMeta(state.Height)
 	if latestErr == nil {
 		result.SyncInfo.LatestAppHash, result.NodeInfo.ProtocolVersion.App = latest.Header.AppHash, latest.Header.Version.App

@@ -162,6 +162,7 @@ func (s *Server) streamEvents(ctx context.Context, current *subscription, height
 				maxSubscriptionLag,
 			)
 		}
+		var ids []int
 		var encodedEvents [][]byte
 		err := s.transport.RunOnWorker(ctx, "subscribe", func() error {
 			view, err := s.blocks.loadBlock(height)
@@ -173,12 +174,14 @@ func (s *Server) streamEvents(ctx context.Context, current *subscription, height
 				if err != nil {
 					return err
 				}
-				encodedEvents = append(encodedEvents, encoded)
+				ids, encodedEvents = append(ids, matching.id), append(encodedEvents, encoded)
 			}
 			return nil
 		})
-		if err == nil {
+		if err == nil && len(ids) > 0 {
+			release := s.eventBuffers.acquireEvents(current, height, ids, encodedEvents)
 			err = current.connection.SendResults(ctx, current.requestID, prefix, encodedEvents)
+			release()
 		}
 		if err != nil {
 			return err

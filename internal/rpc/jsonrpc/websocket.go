@@ -69,6 +69,9 @@ func (c *Connection) SendResults(ctx context.Context, id json.RawMessage, prefix
 	return c.closeOnError(errors.Join(err, c.batcher.EndBatch()))
 }
 
+// Close closes the connection without waiting for a write in progress.
+func (c *Connection) Close() { c.cancel() }
+
 // CloseWithError sends err as a response to request id and closes the connection.
 func (c *Connection) CloseWithError(id json.RawMessage, err error) {
 	_ = c.sendMessage(encodeResponse(id, err))
