@@ -3,7 +3,7 @@
  *
  * handover.pml assumes an attester that orders a source's asks against a target's claim. This model checks
  * that a cluster does so, although each challenge reaches any subset of its replicas, one replica
- * is restored, and the attester's own key migrates, in a halt or on a live chain. The properties:
+ * is restored, replicas are replaced or added, and the attester's own key migrates, in a halt or on a live chain. The properties:
  *
  *   - The source and the target never both count the attester, the target as uncontested.
  *   - Once the target has counted it as storing the claim, no challenge that starts later counts for the source.
@@ -35,12 +35,22 @@ bool has_migrated, has_migrated_live;
 /* A replica is leaving once it has signed the claim of a live migration, whose target holds carried_claim. */
 bool is_leaving[3];
 byte carried_claim;
+/* A claim admits a replaced or added replica without a peer proof. This is the bit mask of the peers whose pending
+ * claims it has not received. */
+byte awaited_peers[3];
+bool has_new_replica;
+#ifdef GROWTH
+#define is_running(index) (index == 0 || has_new_replica)
+#else
+#define is_running(index) true
+#endif
 
 typedef Read {
 	byte challenge;
 	bool is_after_stored;
 	byte claims[3] = NO_REPLY;
 	bool is_from_leaving[3];
+	bool is_from_awaiting[3];
 	bool is_after_restore[3] /* whether the reply's table has the restored replica's new incarnation */
 }
 Read reads[READS];
@@ -78,6 +88,7 @@ inline end_read(ended) {
 	for (cursor : 0 .. 2) {
 		ended.claims[cursor] = NO_REPLY;
 		ended.is_from_leaving[cursor] = false;
+		ended.is_from_awaiting[cursor] = false;
 		ended.is_after_restore[cursor] = false
 	}
 }
@@ -94,6 +105,9 @@ inline reply(index) {
 #ifndef LEAVING_REPLICA_STORES
 	read.is_from_leaving[index] = is_leaving[index] && replicas[index].claim != NO_CLAIM;
 #endif
+#ifndef AWAITING_REPLICA_COUNTS
+	read.is_from_awaiting[index] = awaited_peers[index] != 0;
+#endif
 	read.is_after_restore[index] = restored_index != NOBODY
 }
 
@@ -109,16 +123,20 @@ inline reply(index) {
 #define is_on_majority(first, second) (read.claims[first] != NO_CLAIM && read.claims[second] != NO_CLAIM)
 #endif
 
-/* The reply of the third replica can only keep either side from counting the attestation. */
+/* The reply of the third replica can only keep either side from counting the attestation. A majority with a replica that
+ * awaits a peer attests as restored. That completes no proof beside the third of the power that has not stored the claim. */
 inline attest(first, second) {
 	reported = get_maximum(read.claims[first], read.claims[second]);
 	if
-	:: reported == NO_CLAIM && (read.challenge & ASK) ->
+	:: reported == NO_CLAIM && (read.challenge & ASK) && !read.is_from_awaiting[first] && !read.is_from_awaiting[second] ->
+#ifdef PROBE_NEW_REPLICA_COUNTS
+		assert(!has_new_replica || first + second == 3);
+#endif
 		assert(!read.is_after_stored);
 		has_helped_source = true
 	:: is_on_majority(first, second) && !read.is_from_leaving[first] && !read.is_from_leaving[second] ->
 		is_stored = true;
-		is_uncontested = is_uncontested || (reported == UNCONTESTED && !has_migrated_live)
+		is_uncontested = is_uncontested || (reported == UNCONTESTED && !has_migrated_live && !has_new_replica)
 	:: else
 	fi;
 #ifdef PROBE_UNCONTESTED_AFTER_RESTORE
@@ -137,8 +155,9 @@ end:
 	:: d_step { read.challenge == 0 -> read.challenge = CLAIM }
 	:: d_step { read.challenge == 0 -> read.challenge = ASK | CLAIM }
 	:: d_step { read.challenge != 0 && read.claims[0] == NO_REPLY -> reply(0) }
-	:: d_step { read.challenge != 0 && read.claims[1] == NO_REPLY -> reply(1) }
-	:: d_step { read.challenge != 0 && read.claims[2] == NO_REPLY -> reply(2) }
+	:: d_step { read.challenge != 0 && read.claims[1] == NO_REPLY && is_running(1) -> reply(1) }
+	:: d_step { read.challenge != 0 && read.claims[2] == NO_REPLY && is_running(2) -> reply(2) }
+	:: d_step { !is_running(1) && may_attest(0, 0) -> attest(0, 0) }
 	:: d_step { may_attest(0, 1) -> attest(0, 1) }
 	:: d_step { may_attest(0, 2) -> attest(0, 2) }
 	:: d_step { may_attest(1, 2) -> attest(1, 2) }
@@ -172,8 +191,10 @@ end:
 
 #ifdef LIVE_WITHOUT_MEMORY
 #define is_carried(index) true
-#else
+#elif defined(AWAITING_REPLICA_MIGRATES)
 #define is_carried(index) (replicas[index].claim == NO_CLAIM || carried_claim != NO_CLAIM)
+#else
+#define is_carried(index) (awaited_peers[index] == 0 && (replicas[index].claim == NO_CLAIM || carried_claim != NO_CLAIM))
 #endif
 
 /* The target gets the pending claims, but not the asks, which continue until its claim is in force. */
@@ -182,6 +203,17 @@ end:
 	do
 	:: d_step { !has_migrated -> carried_claim = get_maximum(carried_claim, replicas[index].claim) }
 	:: d_step { !has_migrated && is_carried(index) -> is_leaving[index] = true }
+	/* A halt has interrupted the migration, and a node hands the key over, so that the target can store claims. */
+	:: d_step { is_leaving[index] && is_leaving[(index + 1) % 3] && reads[0].challenge == 0 ->
+		has_migrated = true;
+		merge_pair(index, (index + 1) % 3);
+		for (cursor : 0 .. 2) {
+			adopt_merged(cursor);
+			awaited_peers[cursor] = 0;
+			is_leaving[cursor] = false
+		}
+		carried_claim = NO_CLAIM
+	}
 	:: d_step { is_leaving[0] + is_leaving[1] + is_leaving[2] >= 2 && reads[0].challenge == 0 && reads[1].challenge == 0 ->
 		has_migrated = true;
 #ifndef LATER_CUSTODIAN_IS_UNCONTESTED
@@ -190,6 +222,7 @@ end:
 		for (cursor : 0 .. 2) {
 			replicas[cursor].is_asked = false;
 			replicas[cursor].claim = carried_claim;
+			awaited_peers[cursor] = 0;
 			is_leaving[cursor] = false
 		}
 		carried_claim = NO_CLAIM
@@ -197,10 +230,53 @@ end:
 	od
 }
 
+/* The former replica is revoked before its successor connects, which ends the reads that it has begun. A peer
+ * stores the challenge of its own read before it asks the others. */
+inline start_empty_replica(index) {
+	end_read(reads[0]);
+	has_new_replica = true;
+	replicas[index].is_asked = false;
+	replicas[index].claim = NO_CLAIM;
+	awaited_peers[index] = 7 - (1 << index)
+}
+
+#ifdef ONE_PEER_SUFFICES
+#define get_received_mask(sender) 7
+#else
+#define get_received_mask(sender) (1 << sender)
+#endif
+inline receive_claims(receiver, sender) {
+	awaited_peers[receiver] = awaited_peers[receiver] & ~get_received_mask(sender);
+	if
+	:: replicas[sender].claim != NO_CLAIM -> store_claim(replicas[receiver], replicas[sender].claim)
+	:: else
+	fi
+}
+
+/* To replace a replica while another awaits it is to lose the logs of a majority. */
+#define may_replace (awaited_peers[0] + awaited_peers[1] + awaited_peers[2] + is_leaving[0] + is_leaving[1] + is_leaving[2] == 0)
+proctype new_replica(byte index) {
+end:
+	do
+#ifdef GROWTH
+	:: d_step { !has_new_replica -> start_empty_replica(1); start_empty_replica(2) }
+#else
+	:: d_step { may_replace && (index == 0 || has_new_replica) -> start_empty_replica(index) }
+#endif
+	:: d_step { has_new_replica -> receive_claims(index, (index + 1) % 3) }
+	:: d_step { has_new_replica -> receive_claims(index, (index + 2) % 3) }
+	od
+}
+
 init {
 	atomic {
+#if defined(REPLACEMENT) || defined(GROWTH)
+		run new_replica(0); run new_replica(1); run new_replica(2);
+#endif
 #ifdef LIVE_MIGRATION
 		run reader(0); run live_migration(0); run live_migration(1); run live_migration(2)
+#elif defined(REPLACEMENT) || defined(GROWTH)
+		run reader(0)
 #else
 		run reader(0); run reader(1);
 		run merger(0, 1); run merger(1, 0); run merger(0, 2); run merger(2, 0); run merger(1, 2); run merger(2, 1)

@@ -6,7 +6,8 @@
  * backup made before or after it retired. Each target is one restorable process. The property is
  * that no round of the halted height is signed twice. Accepting and the peer proof are single steps
  * here; replication.pml covers their interleavings. With OMITTED_REPLICA the claim lists no machine for
- * source replica 2, which then never signs but can retire.
+ * source replica 2, which then never signs but can retire. With LOST_TARGET the operator recovers the key, any number of
+ * times, to the source or to a spare cluster (internal/signer/safety/statements.go).
  */
 
 #ifndef TARGETS
@@ -57,6 +58,12 @@ typedef Handover {
 }
 Handover handover[TARGETS];
 
+/* A statement covers one process. A dead cluster never signs again. */
+#define SPARES 2
+bool is_source_dead, is_target_dead, has_statement[3];
+bool is_spare_confirmed[SPARES], is_spare_dead[SPARES];
+Process spare[SPARES];
+
 hidden byte cursor;
 
 #define get_maximum(a, b) (a > b -> a : b)
@@ -91,6 +98,7 @@ inline clear_retirement(cleared) {
 }
 
 inline restart_source(index) {
+	has_statement[index] = false;
 	reset_process(source[index]);
 	for (cursor : 0 .. TARGETS - 1) {
 #ifndef NO_SIMULTANEOUS_RETIREMENT
@@ -117,6 +125,19 @@ bool is_committed;
 #endif
 #endif
 
+#define is_spare_running(number) (is_spare_confirmed[number] && !is_spare_dead[number])
+#ifdef STATEMENT_OMITS_EARLIER_RECOVERY
+#define are_spares_dead true
+#else
+#define are_spares_dead (!is_spare_running(0) && !is_spare_running(1))
+#endif
+#ifdef STATEMENT_OMITS_TARGET
+#define may_confirm_loss are_spares_dead
+#else
+#define may_confirm_loss (is_target_dead && are_spares_dead)
+#endif
+bool has_returned_to_source;
+
 #ifdef OMITTED_REPLICA
 #define is_listed(index) (index != 2)
 #else
@@ -126,7 +147,7 @@ bool is_committed;
 proctype source_replica(byte self; byte first; byte second) {
 end:
 	do
-	:: d_step { source[self].is_member && source[first].is_member && source[self].mark < round && source[first].mark < round ->
+	:: d_step { !is_source_dead && source[self].is_member && source[first].is_member && source[self].mark < round && source[first].mark < round ->
 		source[self].mark = round;
 		source[first].mark = round;
 		sign_vote()
@@ -141,8 +162,19 @@ end:
 		source[self].nonce_round = 0;
 		source[self].is_attested = false
 	}
-	:: d_step { is_listed(self) && !source[self].is_member && retirement[self].target == 0 && !is_source_blocked -> is_asked = true; source[self].is_attested = true }
+	:: d_step { is_listed(self) && !source[self].is_member && retirement[self].target == 0 && (!is_source_blocked || has_statement[self]) -> is_asked = true; source[self].is_attested = true }
 	:: d_step { source[self].is_attested && retirement[self].target == 0 -> complete_halt_proof(source[self]) }
+#ifdef LOST_TARGET
+	/* The statement withdraws the retirement, and draws a new nonce. */
+	:: d_step { may_confirm_loss && !source[self].is_member ->
+		has_statement[self] = true;
+		has_returned_to_source = true;
+		clear_retirement(retirement[self]);
+#ifndef STATEMENT_KEEPS_NONCE
+		reset_process(source[self])
+#endif
+	}
+#endif
 	od
 }
 
@@ -157,6 +189,7 @@ end:
 /* First pass: the replica stops signing for good, and the command lists its process. */
 #define may_retire(index) (!bundle.is_confirming && bundle.progress[index] == NOT_LISTED && count_progress(NOT_LISTED) > 3 - MAJORITY && (retirement[index].target == 0 || retirement[index].target == self + 1))
 inline retire(index) {
+	has_statement[index] = false;
 	if
 	:: retirement[index].target == 0 ->
 		retirement[index].target = self + 1;
@@ -260,7 +293,7 @@ end:
 #endif
 	:: d_step { reset_process(target[self]); is_replaced[self] = true; is_active[self] = false }
 	:: d_step { is_active[self] && !target[self].is_member && !is_target_blocked(self) -> complete_halt_proof(target[self]) }
-	:: d_step { target[self].is_member && target[self].mark < round ->
+	:: d_step { !is_target_dead && target[self].is_member && target[self].mark < round ->
 #ifdef PROBE_TARGET_SIGNS_AT_ONCE
 		assert(round > 1);
 #endif
@@ -270,8 +303,32 @@ end:
 	od
 }
 
+/* A spare needs no statement about the source if the handover is active, and the key has not returned there since. */
+#ifdef STATEMENT_OMITS_SOURCE
+#define is_source_excluded true
+#else
+#define is_source_excluded (is_source_dead || is_active[0] && !has_returned_to_source)
+#endif
+proctype recovery(byte self) {
+end:
+	do
+	:: d_step { self == 0 -> is_source_dead = true }
+	:: d_step { self == 0 -> is_target_dead = true }
+	:: d_step { self == 0 && is_spare_confirmed[self] -> is_spare_dead[self] = true; reset_process(spare[self]) }
+	:: d_step { (self == 0 || is_spare_confirmed[0]) && !is_spare_confirmed[self] && may_confirm_loss && is_source_excluded ->
+		is_spare_confirmed[self] = true;
+		reset_process(spare[self]);
+		complete_halt_proof(spare[self])
+	}
+	:: d_step { is_spare_running(self) && spare[self].mark < round -> spare[self].mark = round; sign_vote() }
+	od
+}
+
 init {
 	atomic {
+#ifdef LOST_TARGET
+		run recovery(0); run recovery(1);
+#endif
 #ifdef SINGLE_REPLICA
 		source[0].is_member = true;
 		run source_replica(0, 0, 0);

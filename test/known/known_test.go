@@ -40,7 +40,6 @@ var expectedFailures = map[string]expectedFailure{
 	"silent_replica.py":                {symptom: `with a and w running, the key missed heights`, isRace: true},
 	"slash_of_later_stake.py":          {symptom: `the unbonding is 4750000 after the slash`},
 	"stock_copy_of_earlier_release.py": {symptom: `votes with two timestamps: `, isRace: true},
-	"recovery_to_source.py":            {symptom: `the chain stays halted; .* third cluster resumes it: True`},
 	"removed_key_after_rotation.py":    {symptom: `signer recover printed .* but refuses this home`},
 	"repeated_replacement.py":          {symptom: `the successor is cut off`},
 	"key_change_blocks_upgrade.py":     {symptom: `credential issue printed .* runs an earlier release`},
@@ -51,7 +50,6 @@ var expectedFailures = map[string]expectedFailure{
 	"unused_homes.py":                  {symptom: `the command exited with 0; .* has the change: False`},
 	"single_holder_events.py":          {symptom: `the repaired block has the event 'forged'`},
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
-	"lost_source_and_target.py":        {symptom: `the chain stays halted after signer recover`},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 }

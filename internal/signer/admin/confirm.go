@@ -47,7 +47,9 @@ func findRequestedScope(statuses []*protocol.KeyStatus, formerCluster string) (p
 		if fence == nil || fence.FormerClusterID.IsZero() || sequence < claims.Latest.GetSequence() {
 			continue
 		}
-		if formerCluster == "" || strings.EqualFold(formerCluster, protocol.AbbreviateClusterID(fence.FormerClusterID)) {
+		// That statement follows one about the source, and a repetition of the command must not make it.
+		isImplied := formerCluster == "" && fence.FormerClusterID != protocol.UnknownTargetID
+		if isImplied || strings.EqualFold(formerCluster, protocol.AbbreviateClusterID(fence.FormerClusterID)) {
 			return protocol.StatementScope{ClusterID: fence.FormerClusterID, Sequence: sequence}, true
 		}
 	}

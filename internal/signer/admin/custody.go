@@ -25,7 +25,7 @@ func readCustody(clusterID chain.Hash, statuses []*protocol.KeyStatus) (result c
 	for _, status := range statuses {
 		isForeign := func(claim *chain.Claim) bool { return claim != nil && claim.ClusterID != clusterID && !status.TakeOver }
 		if status.Fence != nil {
-			result.isRetired = result.isRetired || status.Retired
+			result.isRetired = result.isRetired || status.Retired && !status.TakeOver
 			result.isInForceElsewhere = result.isInForceElsewhere || isForeign(status.Claims.GetInForce(status.Height))
 		}
 		if latest := status.Claims.Latest; latest.GetSequence() > latestSequence {

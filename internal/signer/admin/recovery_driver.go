@@ -36,6 +36,10 @@ type recoveryProgress struct {
 	unfencedHeight *int64
 }
 
+func (p *recoveryProgress) isMigratingToLostCluster(status *protocol.KeyStatus) bool {
+	return status.Migration.Claim != nil && status.Migration.Claim.ClusterID == p.scope.ClusterID
+}
+
 // pollKeys advances the recovery, and returns what each unfinished key waits for.
 func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error) {
 	waiting, statuses := map[string]string{}, d.target.readStatuses(ctx, d.keys...)
@@ -55,6 +59,9 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 			commands = append(commands, order)
 		case !report.CanSign:
 			waiting[key.Name], progress.unfencedHeight = report.describeFence(), nil
+			commands = append(commands, order)
+		case report.isSignedAway && slices.ContainsFunc(statuses[key.ID()], progress.isMigratingToLostCluster):
+			waiting[key.Name], progress.unfencedHeight = "a new claim, which ends the migration to the lost cluster", nil
 			commands = append(commands, order)
 		case key.Stock || d.hasCurrentClaim(progress, statuses[key.ID()]):
 			recovered = append(recovered, key)

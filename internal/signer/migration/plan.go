@@ -276,7 +276,9 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 		ClusterID: identity.ClusterID, Members: protocol.ListMembers(target, nil),
 		OperatorID: chain.ChooseOperatorID(rules, predecessor, identity.ClusterID, identity.OperatorID),
 	}
-	isLacking := func(status *protocol.KeyStatus) bool { return !status.Migration.Claim.HasSameContent(claim) }
+	isLacking := func(status *protocol.KeyStatus) bool {
+		return !status.AwaitsPendingClaims && !status.Migration.Claim.HasSameContent(claim)
+	}
 	step := Step{Waiting: "the source to sign the claim"}
 	for index, status := range source {
 		command := protocol.Command{SignClaim: claim, CarriedDigest: status.PendingDigest}

@@ -21,6 +21,8 @@ func planPreparation(source, target []*protocol.KeyStatus, predecessor *chain.Cl
 		return Step{Waiting: "a node of the key to connect to the target; install its credential there"}
 	case !slices.ContainsFunc(target, canVerify):
 		return Step{Waiting: "the target to verify the chain; its `signer status` names what is missing"}
+	case !hasMajority(source, func(status *protocol.KeyStatus) bool { return !status.AwaitsPendingClaims }):
+		return Step{Waiting: "a new or restored replica of the source to hear both others; start or replace the absent one"}
 	}
 	orders := append(planMark(source, target), planPendingClaims(source, target)...)
 	isListOmitted := func(status *protocol.KeyStatus) bool {

@@ -21,6 +21,8 @@ type Requester struct {
 	Nonce        uint64
 	// Handover is the claim of a migration to this cluster that has begun during the halt, or nil.
 	Handover *chain.Claim
+	// IsTargetDead is the operator's statement that the machines of the key's pending claims will never run again.
+	IsTargetDead bool
 }
 
 // Halt shows that the chain had not left a round when a nonce was drawn. No key can then have signed above the next
@@ -108,7 +110,7 @@ func (s *AttesterSet) IsAtOrBelow(entry Entry, round int32) bool {
 // IsBlockedByPendingClaim reports whether the author of entry has stored a claim that moves the key to other machines
 // than those of requester. That still binds once the claim has committed, for the height before it is in force.
 func (s *AttesterSet) IsBlockedByPendingClaim(entry Entry, requester Requester) bool {
-	if len(entry.Pending) == 0 {
+	if len(entry.Pending) == 0 || requester.IsTargetDead {
 		return false
 	}
 	sequence := s.claims.Get(requester.Validator).GetInForce(s.height).GetSequence() + 1

@@ -111,9 +111,10 @@ func GetUncontestedSignBytes(custody Custody, handover *protocol.Handover) []byt
 	return append(chain.NewSigningDomain("uncontested/1", custody.ChainID), protocol.EncodeJSON(handover.Retirements)...)
 }
 
+// isSignedByMember also accepts the consensus key, with which the replacement of a lost target signs.
 func (c *Claim) isSignedByMember(signBytes []byte, receipt *chain.ClaimSignature) bool {
 	isSigner := func(member chain.ClaimMember) bool { return member.ReplicaKey == receipt.Signer }
-	return receipt != nil && slices.ContainsFunc(c.claim.Members, isSigner) &&
+	return receipt != nil && (receipt.Signer == c.claim.Validator || slices.ContainsFunc(c.claim.Members, isSigner)) &&
 		IsSignedByReplica(receipt.Signer, signBytes, receipt.Signature)
 }
 

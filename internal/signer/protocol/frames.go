@@ -124,7 +124,7 @@ type ChallengeRequest struct {
 // Veto says that the replica whose identity a halt proof for Nonce would assume is still running.
 type Veto struct {
 	Nonce uint64 `json:"nonce"`
-	// Process is the author's, and Signature is by its replica key.
+	// Process is the author's, and Signature is by its replica key or the consensus key.
 	Process   uint64          `json:"process"`
 	Signature chain.Signature `json:"signature"`
 	// MinSequence, unless it is zero, limits the veto to the claims from that sequence on that list Process.
@@ -285,8 +285,9 @@ type ChainPendingClaims struct {
 type PeerControl struct {
 	Member     chain.ClaimMember `json:"member"`
 	TrustRoots []ChainTrustRoot  `json:"trust_roots,omitempty"`
-	// PendingClaims go to a peer on each new link and each confirmation, by chain ID.
-	PendingClaims map[string]ChainPendingClaims `json:"pending_claims,omitempty"`
+	// PendingClaims go to a peer on each new link and each confirmation, by chain ID. Unless nil, they are all that the
+	// sender has.
+	PendingClaims map[string]ChainPendingClaims `json:"pending_claims,omitzero"`
 	// AttesterStates accompany a reply to a fenced replica, by chain ID.
 	AttesterStates map[string]AttesterRecord `json:"memories,omitempty"`
 	Joins          []Join                    `json:"joins,omitempty"`

@@ -110,6 +110,10 @@ type KeyStatus struct {
 	// none. Nodes get neither.
 	PendingClaims []PendingClaim `json:"pending_claims,omitempty"`
 	PendingDigest chain.Hash     `json:"pending_digest,omitzero"`
+	// AwaitsPendingClaims means that the log is new or restored, and that a peer has not sent its pending claims since.
+	AwaitsPendingClaims bool `json:"awaits_pending_claims,omitempty"`
+	// IsTargetDead repeats proof.Requester.IsTargetDead.
+	IsTargetDead bool `json:"target_dead,omitempty"`
 	// LostClusterID is that of the cluster from which an administrator has ordered a take-over, or zero.
 	LostClusterID chain.Hash `json:"lost_cluster_id,omitzero"`
 	// TakeOver means that an administrator has ordered a claim by the consensus key.
@@ -168,5 +172,13 @@ func ListMembers(statuses []*KeyStatus, predecessor *chain.Claim) []chain.ClaimM
 	return members
 }
 
+// UnknownTargetID stands for the target of a migration of which only the attesters know. They store no cluster ID.
+var UnknownTargetID = chain.Hash{31: 1}
+
 // AbbreviateClusterID returns the form in which an operator names a cluster.
-func AbbreviateClusterID(id chain.Hash) string { return id.String()[:12] }
+func AbbreviateClusterID(id chain.Hash) string {
+	if id == UnknownTargetID {
+		return "migration-target"
+	}
+	return id.String()[:12]
+}

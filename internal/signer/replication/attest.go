@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -38,7 +39,7 @@ type storedChallenge struct {
 
 func (r *Replica) handleChallenge(node *attachment, request *protocol.ChallengeRequest, verified *safety.MajorityRead) {
 	key := node.key
-	if vetoes := key.ListVetoes(verified.Challenge); len(vetoes) > 0 {
+	if vetoes := r.listVetoes(key, verified.Challenge); len(vetoes) > 0 {
 		r.sendControl(node.connection, key.id, protocol.ReplicaControl{Vetoes: vetoes})
 	}
 	if request.VetoOnly || key.signer == nil {
@@ -59,6 +60,22 @@ func (r *Replica) handleChallenge(node *attachment, request *protocol.ChallengeR
 	case len(key.reads[index].connections) < MaxNodesPerKey:
 		key.reads[index].connections = append(key.reads[index].connections, node.connection)
 	}
+}
+
+// listVetoes repeats with the consensus key the vetoes of a replica that replaces a lost machine. Another replacement
+// of that machine does not know this one's replica key.
+func (r *Replica) listVetoes(key *keyState, challenge *proof.Challenge) []protocol.Veto {
+	vetoes, identity := key.ListVetoes(challenge), key.GetRequester().Identity
+	if key.signer == nil || r.process.HasIdentity(identity) {
+		return vetoes
+	}
+	for _, veto := range vetoes {
+		if slices.Contains(challenge.ListNonces(key.PublicKey.Address(), identity), veto.Nonce) {
+			veto.Signature = key.signer(veto.SignBytes(key.Key))
+			vetoes = append(vetoes, veto)
+		}
+	}
+	return vetoes
 }
 
 // isQuiet reports whether a node's report of a halt is plausible: this replica has not just seen a new block.

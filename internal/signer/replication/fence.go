@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -33,7 +34,7 @@ func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) pr
 
 // describeFence says which proof is missing and what would supply it, or returns nil if the key can sign.
 func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fence {
-	if fence := describeTrustFence(key); fence != nil {
+	if fence := cmp.Or(describeTrustFence(key), r.describeTargetFence(key, group)); fence != nil {
 		return fence
 	}
 	switch {
@@ -47,7 +48,7 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 	case key.IsRetired(group):
 		return &protocol.Fence{
 			Missing: "custody: the key has been retired here",
-			Remedy:  "sign with the cluster that it moved to, move it back or, if that is lost, recover it to a third",
+			Remedy:  "sign with the cluster that it moved to, move it back or, if that is lost, `signer recover` it",
 		}
 	}
 	return key.policy.describeMissingProof(key, group)
@@ -108,10 +109,11 @@ func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *
 			Missing: fmt.Sprintf("height %d, at which the committed claim takes effect", key.GetClaims().EffectiveHeight),
 			Remedy:  "the next two blocks",
 		}
-	case phase == protocol.HandoverReceived || phase == protocol.HandoverStored:
+	case (phase == protocol.HandoverReceived || phase == protocol.HandoverStored) && !key.IsTakingOver(group):
 		return &protocol.Fence{
 			Missing: "proof that the source of the migration cannot sign again",
-			Remedy:  "more than two thirds of the power must store the pending claim; keep the source running until then",
+			Remedy: "more than two thirds of the power must store the pending claim; keep the source running until then " +
+				"or, if it is lost, `signer recover` it to this cluster",
 		}
 	case key.IsForeign(group) && !key.IsTakingOver(group):
 		return &protocol.Fence{
@@ -165,9 +167,33 @@ func (r nativePolicy) askForConfirmation(
 	key *keyState, group *safety.Group, missing, alternative string,
 ) *protocol.Fence {
 	formerID, formerName := key.GetFormerCluster(group)
-	machines := "no other copy of this cluster's replicas"
-	if formerID != r.config.ClusterID {
-		machines = "no replica of cluster " + cmp.Or(formerName, formerID.String())
+	return r.newConfirmationFence(formerID, formerName, missing, alternative)
+}
+
+// describeTargetFence returns nil unless a recovery during a halt needs a statement about a migration's target.
+func (r *Replica) describeTargetFence(key *keyState, group *safety.Group) *protocol.Fence {
+	targetID, targetName := key.GetUnconfirmedTarget(group)
+	if _, isHalted := key.getReport(); targetID.IsZero() || !isHalted || !group.GetClaim().IsBound() {
+		return nil
+	}
+	latest := key.GetLatestGroup()
+	hasCommitted := key.IsForeign(latest) && !key.MayUseHaltProof(latest)
+	if !key.IsRetired(group) && !hasCommitted && (group.IsMember() || !key.isBlockedByPendingClaim()) {
+		return nil
+	}
+	return r.newConfirmationFence(targetID, targetName,
+		"custody: the key has begun to migrate during this halt", "sign with the migration's target")
+}
+
+func (r *Replica) newConfirmationFence(formerID chain.Hash, formerName, missing, alternative string) *protocol.Fence {
+	// An earlier replacement signs in the same place, and nothing on a halted chain names it.
+	const replacements = ", or of a cluster to which that was recovered earlier,"
+	machines := "no replica of cluster " + cmp.Or(formerName, formerID.String()) + replacements
+	switch formerID {
+	case r.config.ClusterID:
+		machines = "no other copy of this cluster's replicas"
+	case protocol.UnknownTargetID:
+		machines = "no replica of that target" + replacements
 	}
 	return &protocol.Fence{
 		Missing: missing, Remedy: fmt.Sprintf("%s or, if %s can ever run again, confirm that", alternative, machines),

@@ -75,7 +75,7 @@ func (r *Replica) handleJoin(peer *peer, identity chain.Hash, join protocol.Join
 		r.sendChainState(peer, key.chain)
 	}
 	if effects.IsPeerConfirmed {
-		r.sendPendingClaims(peer, key.chain)
+		r.sendPendingClaims(peer)
 		r.forwardOpenVotes(peer, key)
 	}
 }

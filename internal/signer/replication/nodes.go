@@ -85,6 +85,10 @@ func (r *Replica) applyProofs(key *keyState, verified *VerifiedFrame) error {
 		r.raiseTrustRoot(key.chain, *verified.reachedRoot)
 	}
 	r.applyProgress(key.chain, verified)
+	if storage, isStorage := verified.evidence.(safety.StorageProven); isStorage {
+		storage.SignAsValidator = key.signer
+		verified.evidence = storage
+	}
 	if verified.evidence != nil {
 		verified.addError(r.apply(key, verified.evidence))
 	}

@@ -28,7 +28,8 @@ type peer struct {
 	process uint64
 	known   map[*chainState]*peerKnowledge
 	// spareVotes is an empty buffer for the next frame.
-	spareVotes []protocol.PeerVote
+	spareVotes           []protocol.PeerVote
+	hasSentPendingClaims bool
 }
 
 type peerProcess struct {
@@ -119,8 +120,8 @@ func (r *Replica) HandlePeerConnected(now time.Duration, index int) {
 func (r *Replica) resynchronizePeer(peer *peer) {
 	clear(peer.known)
 	r.sendHeartbeat(peer)
+	r.sendPendingClaims(peer)
 	for _, key := range r.activeKeys {
-		r.sendPendingClaims(peer, key.chain)
 		r.repeatLease(peer, key)
 		r.sendJoinsTo(peer, key)
 		r.forwardOpenVotes(peer, key)
@@ -215,8 +216,8 @@ func (r *Replica) handlePeerControl(peer *peer, control *protocol.PeerControl) {
 		state.MergeReplica(control.AttesterStates[chainID])
 		r.saveAttesterState(state)
 	}
-	for _, chainID := range sortKeys(control.PendingClaims) {
-		r.storePendingClaims(r.getChain(chainID), control.PendingClaims[chainID])
+	if control.PendingClaims != nil {
+		r.storePendingClaims(peer, control.PendingClaims)
 	}
 	for _, join := range control.Joins {
 		r.handleJoin(peer, control.Member.Identity, join)

@@ -74,3 +74,27 @@ func TestPendingClaimOfAnotherGenesisIsIgnored(t *testing.T) {
 		require.Len(t, getStatus(a).PendingClaims, expectedCount)
 	}
 }
+
+func TestReplacedReplicaBesideLaggingPeerAttestsAsRestored(t *testing.T) {
+	world, source := startCluster(t, 1, testKey)
+	attester := newAttesterFixture(t, world)
+	replicas := attester.cluster.Replicas
+	expected := attester.storeOn(indexA, indexB, newMigrationChallenge(world, "target"))
+	replicas[indexA].Stop()
+	replicas[indexB].Stop()
+	replicas[indexA] = attester.cluster.Start(indexA, "new", nil, "")
+	heal(world)
+	attester.admitReplicas()
+	challenge := newChallenge(source.Replicas[0])
+	attestation := connectNode(replicas[indexA]).sendChallenge(challenge).getAttestation()
+	require.Empty(t, attestation.Pending)
+	require.Equal(t, protocol.StateRestored, attestation.States[0])
+
+	attester.cluster.Restart(indexB, nil, "")
+	heal(world)
+	challenge.Salt++
+	attestation = connectNode(replicas[indexA]).sendChallenge(challenge).getAttestation()
+	expected[0].AskedHeight = world.Chain.GetHeight()
+	require.Equal(t, expected, attestation.Pending)
+	require.Equal(t, protocol.StateContinuous, attestation.States[0])
+}

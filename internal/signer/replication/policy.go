@@ -49,6 +49,7 @@ func (r nativePolicy) startKey(key *keyState) {
 		key.trustError = errUnpinned
 	}
 	r.closeSlots(key, r.minimumMarks[key.id])
+	r.noteReceivedPendingClaims(key)
 	key.verifier = &keyVerifier{key: key.Key, chain: key.chain.verifier}
 	key.publishView()
 	r.verifiers.Store(key.id, key.verifier)
@@ -96,6 +97,7 @@ func (r nativePolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 		status.Machines = key.GetMachines()
 	}
 	status.ShownHeight, status.LostClusterID = key.getShownHeight(), key.GetLostClusterID()
+	status.AwaitsPendingClaims, status.IsTargetDead = key.AwaitsPendingClaims(), key.GetRequester().IsTargetDead
 	if highest := key.chain.highest; highest != nil {
 		status.Power = highest.Validators().GetPower(key.PublicKey.Address())
 		status.TotalPower = highest.Validators().TotalPower()

@@ -28,6 +28,9 @@ func (k *KeyState) ReadRecord(request protocol.RecordRequest, challenge protocol
 	for offset, sequence := range request.Sequences {
 		if group := k.findGroup(sequence); group != nil && k.mayAttest(group) {
 			reply.Groups[offset] = k.DescribeGroup(group)
+			if k.AwaitsPendingClaims() && !k.isAddedByGrowth(group) {
+				reply.Groups[offset].State = protocol.StateRestored
+			}
 		}
 	}
 	return reply

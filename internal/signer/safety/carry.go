@@ -12,6 +12,10 @@ import (
 //
 //  1. A replica signs the claim of its key's migration only once the target holds its pending claims.
 //  2. From then on it counts as storing no claim, until the target attests beside it.
+//
+// A claim admits a replica with a new or restored log, whose predecessor may have stored a claim with either peer. So:
+//
+//  3. Until it has the pending claims of both, it attests at best as restored, and signs no migration.
 
 // CarriedClaims are the pending claims of migrations, which the target of a live migration must take over.
 type CarriedClaims struct {
@@ -36,7 +40,7 @@ func isFirstClaim(claim protocol.PendingClaim) bool { return claim.Sequence == 0
 // isLeaving reports whether the replica has signed away the key with a claim above attestedSequence.
 func (k *KeyState) isLeaving(attestedSequence uint64) bool {
 	claim := k.migration.Claim
-	return claim.GetSequence() > attestedSequence && claim.ClusterID != k.process.ClusterID && k.migration.Handover == nil
+	return claim.GetSequence() > attestedSequence && !k.mayReceive(claim) && k.migration.Handover == nil
 }
 
 // hasStayingMajority reports whether claim is on a majority that must carry it to any later custodian of the key.
@@ -48,4 +52,18 @@ func (k *KeyState) hasStayingMajority(replies []protocol.RecordReply, claim prot
 		}
 	}
 	return protocol.IsMajority(count, k.process.Count)
+}
+
+// AwaitsPendingClaims reports whether a peer may hold pending claims that this replica's log has lost.
+func (k *KeyState) AwaitsPendingClaims() bool { return k.awaitedPeers != 0 }
+
+// PendingClaimsReceived says that the chain's AttesterState has stored all pending claims of the peer at Index.
+type PendingClaimsReceived struct{ Index int }
+
+func (e PendingClaimsReceived) apply(k *KeyState) error {
+	if remaining := k.awaitedPeers &^ (1 << e.Index); remaining != k.awaitedPeers {
+		k.awaitedPeers = remaining
+		k.save()
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
@@ -64,4 +65,59 @@ func TestAttesterWithNewerClaimCannotShowHandoverUncontested(t *testing.T) {
 		f.applyEvent(f.newStorageProof(claim, 0))
 		require.Equal(t, expected, f.GetMigration().Handover.GetPhase())
 	}
+}
+
+// newRestoredFixture returns a replica whose first process has started on a log of provenance.
+func newRestoredFixture(t *testing.T, provenance protocol.Provenance) *fixture {
+	f := newFixture(t)
+	f.startProcess(runningMembers[0], &signerpb.LogKey{
+		Initialized: provenance != protocol.ProvenanceUnknown, Restored: provenance == protocol.ProvenanceRestored,
+		Imported: provenance == protocol.ProvenanceImported,
+	})
+	return f
+}
+
+func TestNewLogAwaitsPendingClaimsOfBothPeers(t *testing.T) {
+	f := newRestoredFixture(t, protocol.ProvenanceUnknown)
+	f.commitClaim(f.newClaim(1, ownCluster, runningMembers))
+	order := safety.MigrationOrdered{Claim: f.newClaim(2, otherCluster, otherMembers), Height: 3}
+	for _, index := range []int{2, 1} {
+		require.Equal(t, protocol.StateRestored, f.readRecord(1, protocol.AttesterRecord{}).Groups[0].State)
+		f.requireRefused(order, "pending claims of both other replicas")
+		require.True(t, f.applyEvent(safety.PendingClaimsReceived{Index: index}).MustSave)
+		require.False(t, f.applyEvent(safety.PendingClaimsReceived{Index: index}).MustSave)
+		f.restartProcess(nil)
+	}
+	require.Equal(t, protocol.StateIntact, f.readRecord(1, protocol.AttesterRecord{}).Groups[0].State)
+	f.applyEvent(order)
+}
+
+func TestLogWithoutLostPendingClaimsAwaitsNoPeer(t *testing.T) {
+	require.False(t, newRestoredFixture(t, protocol.ProvenanceImported).AwaitsPendingClaims())
+
+	f := newRestoredFixture(t, protocol.ProvenanceUnknown)
+	f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{Members: runningMembers}})
+	require.False(t, f.AwaitsPendingClaims(), "the key is new to the cluster")
+
+	f = newRestoredFixture(t, protocol.ProvenanceRestored)
+	launch := &protocol.ConfirmLaunch{GenesisHash: f.GetGenesisHash(), Members: runningMembers}
+	f.applyEvent(safety.LaunchConfirmed{ConfirmLaunch: launch})
+	require.False(t, f.AwaitsPendingClaims(), "the chain has no block")
+
+	f = newRestoredFixture(t, protocol.ProvenanceRestored)
+	f.commitClaim(f.newClaim(1, ownCluster, restartedMembers))
+	f.applyEvent(f.newReply(1))
+	f.applyEvent(f.newReply(2))
+	require.False(t, f.AwaitsPendingClaims(), "a peer proof carries the attester state")
+}
+
+func TestAddedReplicaAttestsBeforeItHasHeardThird(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers[:1])
+	f.KeyState = safety.NewKeyState(
+		&safety.Process{ClusterID: ownCluster, Index: 1, Count: 3, Member: runningMembers[1]}, f.key.ID())
+	f.Activate(f.key, f.shared)
+	f.applyEvent(safety.Started{})
+	f.proveHeight()
+	require.True(t, f.AwaitsPendingClaims())
+	require.Equal(t, protocol.StateIntact, f.readRecord(1, protocol.AttesterRecord{}).Groups[0].State)
 }

@@ -109,7 +109,9 @@ func (k *KeyState) newGroup(claim *chain.Claim, firstHeight int64) *Group {
 }
 
 // IsRetired reports whether the key has been given up under the group's claim.
-func (k *KeyState) IsRetired(group *Group) bool { return group.GetSequence() < k.retiredBelow }
+func (k *KeyState) IsRetired(group *Group) bool {
+	return group.GetSequence() < k.retiredBelow && !k.isTargetDead(group)
+}
 
 // enterGroup unfences the key under the group's claim, beside the peers in incarnations. Those may be unknown.
 func (k *KeyState) enterGroup(

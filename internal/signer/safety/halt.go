@@ -34,6 +34,7 @@ func (k *KeyState) GetRequester() proof.Requester {
 		Identity: k.process.Member.Identity, Nonce: k.nonce,
 	}
 	group := k.getCurrentGroup()
+	requester.IsTargetDead = k.isTargetDead(group)
 	listed := k.getListedMachine(group, k.process.Index)
 	if k.process.HasIdentity(listed) || (k.IsPredecessorDead(group) || group.IsMember()) && k.hasMoved(group) {
 		requester.Identity = listed
@@ -124,7 +125,7 @@ func (e VetoReceived) apply(k *KeyState) error {
 	isSigner := func(member chain.ClaimMember) bool {
 		return proof.IsSignedByReplica(member.ReplicaKey, e.SignBytes(k.key), e.Signature)
 	}
-	if !slices.ContainsFunc([]chain.ClaimMember{k.process.Member, listed}, isSigner) {
+	if !slices.ContainsFunc([]chain.ClaimMember{k.process.Member, listed, {ReplicaKey: k.key.PublicKey}}, isSigner) {
 		return fmt.Errorf("veto of nonce %d is not signed by the key of replica %d", e.Nonce, k.process.Index)
 	}
 	// This process may learn the claim that the veto concerns only together with its halt proof.

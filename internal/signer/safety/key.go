@@ -95,6 +95,8 @@ type durableState struct {
 	missing chain.Position
 	// logProcesses has the latest processes that ran on this log since its import or restore.
 	logProcesses []uint64
+	// awaitedPeers has a bit for each replica index whose pending claims have not arrived since then.
+	awaitedPeers uint32
 	// retiredBelow disables the groups of lower sequence numbers.
 	retiredBelow uint64
 	genesisHash  chain.Hash

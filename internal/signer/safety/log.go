@@ -30,6 +30,7 @@ func (k *KeyState) ToProto() *signerpb.LogKey {
 		RetiredBelow: k.retiredBelow,
 		GenesisHash:  genesisHash[:],
 		LogProcesses: k.logProcesses,
+		AwaitedPeers: k.awaitedPeers,
 		EpochNumber:  k.highestEpochNumber,
 	}
 	for _, vote := range k.droppedVotes {
@@ -95,7 +96,7 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	}
 	k.durableState = durableState{
 		provenance: decodeProvenance(wire), missing: missing, retiredBelow: wire.GetRetiredBelow(),
-		logProcesses:       wire.GetLogProcesses(),
+		logProcesses: wire.GetLogProcesses(), awaitedPeers: wire.GetAwaitedPeers(),
 		highestEpochNumber: wire.GetEpochNumber(), isLaunched: wire.GetLaunched(),
 	}
 	for _, vote := range wire.GetVotes() {

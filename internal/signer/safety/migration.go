@@ -49,6 +49,9 @@ func (e MigrationOrdered) apply(k *KeyState) error {
 	if k.hasSignedMigration(e.Claim.Sequence) {
 		return k.checkSameMigration(e.Claim)
 	}
+	if k.AwaitsPendingClaims() {
+		return errors.New("the log is new or restored, and has not received the pending claims of both other replicas")
+	}
 	if e.CarriedDigest != k.chain.GetCarriedClaims().Digest {
 		return errors.New("the pending claims of other validators have changed since the target received them")
 	}
@@ -90,7 +93,7 @@ func (e MigrationSigned) apply(k *KeyState) error {
 	}
 	k.migration = protocol.Migration{Claim: claim, Signed: true}
 	k.save()
-	if claim.ClusterID != k.process.ClusterID && claim.ClusterID != k.GetLostClusterID() {
+	if !k.mayReceive(claim) {
 		k.notify(NoticeKeyReleased, fmt.Sprintf("claim %d names cluster %v", claim.Sequence, claim.ClusterID))
 	}
 	return nil
@@ -158,7 +161,10 @@ func (e RetirementRequested) apply(k *KeyState) error {
 	}
 	retirement.Signature = k.process.SignAsReplica(proof.GetRetirementSignBytes(k.GetCustody(), request.Claim, retirement))
 	k.migration.Retirement = &retirement
+	k.statements = statements{}
 	k.retireGroups(group)
+	// A source whose target was lost may have resumed since an earlier retirement.
+	k.leaveGroup(group, "the key was retired again")
 	k.save()
 	return nil
 }
@@ -208,7 +214,7 @@ type HandoverReceived struct{ Handover *proof.Handover }
 func (e HandoverReceived) apply(k *KeyState) error {
 	handover := e.Handover.Get()
 	// A cluster that recovers the key from a lost target takes its place, like replicas that have moved.
-	if id := handover.Claim.ClusterID; id != k.process.ClusterID && id != k.GetLostClusterID() {
+	if !k.mayReceive(handover.Claim) {
 		return fmt.Errorf("handover is for cluster %v, and this is %v", handover.Claim.ClusterID, k.process.ClusterID)
 	}
 	if k.findGroup(handover.Claim.Sequence-1) == nil {
@@ -236,13 +242,27 @@ func (e HandoverReceived) apply(k *KeyState) error {
 }
 
 // StorageProven shows the target that more than 2/3 have stored the claim of its handover.
-type StorageProven struct{ Storage *proof.Storage }
+type StorageProven struct {
+	Storage *proof.Storage
+	// SignAsValidator signs with the consensus key, and is nil on a witness.
+	SignAsValidator func(signBytes []byte) chain.Signature
+}
 
 func (e StorageProven) apply(k *KeyState) error {
 	phase := k.migration.Handover.GetPhase()
 	if phase == protocol.HandoverNone || phase == protocol.HandoverActive ||
 		!k.migration.Claim.HasSameContent(e.Storage.Claim()) {
 		return nil
+	}
+	signReceipt := k.signAsReplica
+	// The source knows no replica key of a cluster that replaces the target. Its witness gets the receipts from a node.
+	if k.migration.Claim.ClusterID != k.process.ClusterID {
+		if e.SignAsValidator == nil {
+			return nil
+		}
+		signReceipt = func(signBytes []byte) chain.ClaimSignature {
+			return chain.ClaimSignature{Signer: k.key.PublicKey, Signature: e.SignAsValidator(signBytes)}
+		}
 	}
 	handover := new(*k.migration.Handover)
 	retiredHeight := int64(math.MaxInt64)
@@ -252,9 +272,9 @@ func (e StorageProven) apply(k *KeyState) error {
 	handover.Stored = true
 	handover.Uncontested = e.Storage.IsUncontested(retiredHeight)
 	if handover.Uncontested {
-		handover.UncontestedReceipt = new(k.signAsReplica(proof.GetUncontestedSignBytes(k.GetCustody(), handover)))
+		handover.UncontestedReceipt = new(signReceipt(proof.GetUncontestedSignBytes(k.GetCustody(), handover)))
 	}
-	handover.Receipt = new(k.signAsReplica(proof.GetReceiptSignBytes(k.GetCustody(), handover.Claim)))
+	handover.Receipt = new(signReceipt(proof.GetReceiptSignBytes(k.GetCustody(), handover.Claim)))
 	k.storeHandover(handover)
 	return nil
 }

@@ -31,8 +31,11 @@ func (k *KeyState) setKey(key protocol.Key) {
 // nativePolicy relies on proofs of the chain, and on claims that name machines.
 type nativePolicy struct{ *KeyState }
 
-// handleStart notes the first machine that runs on this log.
+// handleStart notes the first machine that runs on this log, and makes a new or restored log await its peers.
 func (k nativePolicy) handleStart() {
+	if k.provenance <= protocol.ProvenanceRestored && len(k.logProcesses) == 1 {
+		k.awaitedPeers = (1<<k.process.Count - 1) &^ (1 << k.process.Index)
+	}
 	if own := &k.machines[k.process.Index]; own.IsZero() {
 		*own = k.process.Member.Identity
 		k.save()
@@ -40,12 +43,12 @@ func (k nativePolicy) handleStart() {
 }
 
 func (k nativePolicy) initializeKey(command *protocol.Initialize) {
-	switch {
-	case k.provenance != protocol.ProvenanceUnknown:
-	case command.Generated:
+	if k.provenance != protocol.ProvenanceUnknown {
+		return
+	}
+	k.provenance, k.awaitedPeers = protocol.ProvenanceImported, 0
+	if command.Generated {
 		k.provenance = protocol.ProvenanceComplete
-	default:
-		k.provenance = protocol.ProvenanceImported
 	}
 }
 
@@ -63,4 +66,6 @@ func (k nativePolicy) isListedMachine(group *Group, index int, identity chain.Ha
 
 func (nativePolicy) noteAccepted(*Entry)          {}
 func (nativePolicy) fillJoinReply(*protocol.Join) {}
-func (nativePolicy) completePeerProof(bool)       {}
+
+// completePeerProof follows replies that came with the attester state of both peers.
+func (k nativePolicy) completePeerProof(bool) { k.awaitedPeers = 0 }

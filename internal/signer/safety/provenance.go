@@ -29,6 +29,8 @@ func (k *KeyState) getLogState(group *Group) protocol.KeyState {
 	switch {
 	case group.membership == MembershipContinuous:
 		return protocol.StateContinuous
+	// The log lacks what a migration's target has signed.
+	case k.isTargetDead(group) || k.IsRetired(group):
 	case k.isCustodian(group) && !k.hasMoved(group) && (isComplete || k.coversClaim(group.claim)):
 		return protocol.StateIntact
 	}

@@ -16,13 +16,15 @@ type statements struct {
 	// takeOver names the cluster from which this one may claim the key with the consensus key, or is nil.
 	takeOver *protocol.StatementScope
 	// deadClusterID is that of the cluster whose former machines will never run again, or zero.
-	deadClusterID     chain.Hash
-	isLaunchConfirmed bool
+	deadClusterID chain.Hash
+	// deadTargetSequence is that of a migration's claim whose machines will never run again, or zero.
+	deadTargetSequence uint64
+	isLaunchConfirmed  bool
 }
 
 // settleStatements runs when the process has entered a group.
 func (k *KeyState) settleStatements() {
-	if k.hasOwnClaim() {
+	if k.hasOwnClaim(k.GetLostClusterID()) {
 		k.statements.takeOver = nil
 	}
 	// From now on the log has the rounds that the proof has fenced, and all that the key signs.
@@ -36,15 +38,19 @@ func (k *KeyState) settleStatements() {
 type TakeOverOrdered struct{ Scope protocol.StatementScope }
 
 func (e TakeOverOrdered) apply(k *KeyState) error {
-	if e.Scope.Sequence == k.latest.GetSequence() && !k.hasOwnClaim() {
+	if e.Scope.Sequence == k.latest.GetSequence() && !k.hasOwnClaim(e.Scope.ClusterID) {
 		k.statements.takeOver = &e.Scope
+		k.dropHandoverOfOtherTarget()
 		k.effects.IsStatusChanged = true
 	}
 	return nil
 }
 
-// hasOwnClaim reports whether a take-over is unnecessary. A halt proof under another cluster's claim does not end one.
-func (k *KeyState) hasOwnClaim() bool { return k.latest.IsMember() && !k.IsForeign(k.latest) }
+// hasOwnClaim reports whether a take-over from the cluster with lostID is unnecessary. A halt proof under another
+// cluster's claim does not end one.
+func (k *KeyState) hasOwnClaim(lostID chain.Hash) bool {
+	return k.latest.IsMember() && !k.IsForeign(k.latest) && !k.isMigratingTo(k.latest, lostID)
+}
 
 // IsTakingOver reports whether a TakeOverOrdered covers the group's claim.
 func (k *KeyState) IsTakingOver(group *Group) bool {
@@ -80,10 +86,15 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 	if !k.process.IsListedIn(e.Members) {
 		return errRestarted
 	}
+	if e.Scope.Sequence != k.latest.GetSequence() || e.Scope.ClusterID.IsZero() {
+		return nil
+	}
 	group := k.getCurrentGroup()
+	if targetID, _ := k.GetUnconfirmedTarget(group); e.Scope.ClusterID == targetID {
+		k.confirmDeadTarget(group)
+	}
 	formerID, _ := k.GetFormerCluster(group)
-	isInScope := e.Scope.Sequence == k.latest.GetSequence() && e.Scope.ClusterID == formerID
-	if !isInScope || group.IsMember() || k.IsForeign(group) && !k.IsTakingOver(group) {
+	if e.Scope.ClusterID != formerID || group.IsMember() || k.IsForeign(group) && !k.IsTakingOver(group) {
 		return nil
 	}
 	k.statements.deadClusterID = formerID
@@ -97,7 +108,8 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 // IsPredecessorDead reports whether a MoveConfirmed covers the machines that may have signed the group's heights.
 func (k *KeyState) IsPredecessorDead(group *Group) bool {
 	formerID, _ := k.GetFormerCluster(group)
-	return k.statements.deadClusterID == formerID
+	return k.statements.deadClusterID == formerID ||
+		k.IsForeign(group) && k.statements.deadTargetSequence == group.GetSequence()
 }
 
 // LaunchConfirmed makes a key whose history is unknown count like a new one. No proof can do that: an empty node shows
@@ -117,7 +129,7 @@ func (e LaunchConfirmed) apply(k *KeyState) error {
 	case e.Height > 1:
 		return fmt.Errorf("chain %q has already reached height %d", k.key.ChainID, e.Height)
 	}
-	k.statements.isLaunchConfirmed = true
+	k.statements.isLaunchConfirmed, k.awaitedPeers = true, 0
 	if k.latest.IsMember() {
 		k.settleStatements()
 	}

@@ -147,11 +147,16 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 	isMember := base.IsMemberOf(sequence)
 	isInformed := func(status *protocol.KeyStatus) bool { return status.Claims.Latest.GetSequence() == sequence }
 	isTakingOver := func(status *protocol.KeyStatus) bool { return status.TakeOver }
+	// Only a new claim ends a migration that a replica has signed.
+	hasLostTarget := func(status *protocol.KeyStatus) bool {
+		return status.TakeOver && status.Migration.Claim.GetSequence() > sequence
+	}
 	var owner base.Cluster
 	for _, cluster := range d.Clusters {
 		switch isNamed := latest == nil || latest.ClusterID == cluster.GetIdentity().ClusterID; {
 		case !cluster.HasMajority(isInformed):
-		case cluster.CountMatching(isTakingOver) > 0 && (!isNamed || !cluster.HasMajority(isMember)):
+		case cluster.CountMatching(isTakingOver) > 0 && (!isNamed || !cluster.HasMajority(isMember)),
+			cluster.CountMatching(hasLostTarget) > 0:
 			return cluster, 0
 		case isNamed && (owner == nil || cluster.HasMajority(isMember)):
 			owner = cluster

@@ -51,6 +51,10 @@ func (r *handoverRelay) relayCommands() {
 		return
 	}
 	source, target := r.findClusters(claims.Latest, claim)
+	// A source that recovers the key from its lost target must not retire again.
+	if source.CountMatching(isRecoveringFrom(claim)) > 0 && (len(target) == 0 || !target.IsReachable()) {
+		return
+	}
 	step := migration.PlanHandover(source.ListStatuses(), target.ListStatuses(), claims, claim)
 	r.uploadPosition(target)
 	r.sendCommands(source, step.Source)
@@ -79,16 +83,20 @@ func (r *handoverRelay) findInterruptedMigration(inForce *chain.Claim) *chain.Cl
 
 // findClusters returns the connected replicas of a migration's source, and of its target or that one's replacement.
 func (r *handoverRelay) findClusters(inForce, claim *chain.Claim) (source, target base.Cluster) {
-	isReplacement := func(status *protocol.KeyStatus) bool { return status.LostClusterID == claim.ClusterID }
 	for _, cluster := range r.Clusters {
 		switch id := cluster.GetIdentity().ClusterID; {
 		case id == inForce.ClusterID:
 			source = cluster
-		case id == claim.ClusterID && target == nil || cluster.HasMajority(isReplacement):
+		case id == claim.ClusterID && target == nil || cluster.HasMajority(isRecoveringFrom(claim)):
 			target = cluster
 		}
 	}
 	return source, target
+}
+
+// isRecoveringFrom returns the test of whether a replica has the order to take the key over from the cluster of claim.
+func isRecoveringFrom(claim *chain.Claim) func(*protocol.KeyStatus) bool {
+	return func(status *protocol.KeyStatus) bool { return status.LostClusterID == claim.ClusterID }
 }
 
 // uploadPosition gives the target the certificates behind the mark and the lock that it inherits. After a power

@@ -233,27 +233,6 @@ class Network:
     def query_state(self, *arguments):
         return json.loads(run_haltsafe("query", *arguments, "--node", self.get_highest_node().rpc, "--json").stdout)
 
-    def migrate_during_halt(self, source, target):
-        """Start the chain with a halt height, and hand the keys of source over there."""
-        for node in self.list_nodes():
-            node.start("--halt-height", 8)
-        self.start_chain(height=8)
-        result = source.run_admin("key", "migrate", "--to", target.admin_home, "--credentials", ".", "--timeout", "20s", check=False)
-        if "the target signs already" not in result.stderr:
-            raise RuntimeError(f"no handover: {result.stderr[-300:]}")
-
-    def recover_key(self, lost, receiver):
-        """Restart the nodes, recover the key named validator, and return whether it signs."""
-        stop_services(self.list_nodes())
-        start_services(self.list_nodes())
-        process = start_haltsafe("recover", "signer", "recover", "validator", "--home", lost.admin_home, "--to", receiver.admin_home,
-                                 "--credentials", ".")
-        if wait_until(lambda: "confirm-moved" in receiver.get_status_text(), 30):
-            receiver.run_admin("signer", "confirm-moved")
-        is_signing = not self.wait_for_signatures(["validator"], 40)
-        process.kill()
-        return is_signing
-
     def get_address(self, key_name):
         return compute_address(self.public_keys[key_name])
 

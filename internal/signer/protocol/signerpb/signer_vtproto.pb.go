@@ -1113,6 +1113,13 @@ func (m *LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.AwaitedPeers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedPeers))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Attachments) > 0 {
 		var pksize2 int
 		for _, num := range m.Attachments {
@@ -2118,6 +2125,9 @@ func (m *LogKey) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AwaitedPeers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedPeers))
 	}
 	if m.StopHeight != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StopHeight))
@@ -5412,6 +5422,25 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedPeers", wireType)
+			}
+			m.AwaitedPeers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedPeers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 0 {
@@ -9344,6 +9373,25 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedPeers", wireType)
+			}
+			m.AwaitedPeers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedPeers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 0 {

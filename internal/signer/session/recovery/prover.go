@@ -173,7 +173,7 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 	}
 	requester := proof.Requester{
 		Validator: p.context.PublicKey, ClusterID: status.Replica.ClusterID, Index: status.Replica.Index,
-		Count: status.Replica.Count, Identity: status.ProofIdentity, Nonce: status.Nonce,
+		Count: status.Replica.Count, Identity: status.ProofIdentity, Nonce: status.Nonce, IsTargetDead: status.IsTargetDead,
 	}
 	if handover != nil {
 		requester.Handover = handover.Claim

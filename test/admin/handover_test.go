@@ -1,0 +1,88 @@
+//go:build integration
+
+package admin_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplacedReplicaAwaitsPendingClaimsOfAbsentPeer(t *testing.T) {
+	d := newDeployment(t)
+	d.isRecording = true
+	d.startCluster("main", replicaNames...)
+	d.launchChain(minorPower)
+	d.startCluster("next", "a")
+	d.stop("main/b")
+	d.replaceReplica("main/a", false)
+	d.start("main/a")
+	d.waitForPrecommit()
+	d.waitForOutput(migrateToNext+" --timeout 5s 2>&1", "to hear both others")
+
+	d.haltChain()
+	d.waitForStatus("the chain is halted")
+	d.stop("outside/a")
+	d.Run("rm -r outside/a/data")
+	d.start("outside/a")
+	const getOutsideStatus = "haltsafe signer status --home outside/admin"
+	d.waitForOutput(getOutsideStatus, `100.0%\s+restored`)
+	d.start("main/b")
+	d.waitForOutput(getOutsideStatus, `25.0%\s+continuous`)
+}
+
+// loseTargetOfHandover returns a chain that needs the key, whose handover has gone to the stopped cluster "next".
+func loseTargetOfHandover(t *testing.T) *deployment {
+	d := launchWithImportedKey(t, blockingPower)
+	d.startCluster("next", "a")
+	stopOutsider := d.haltChain()
+	d.handOverToNext()
+	d.stop("next/a")
+	stopOutsider()
+	d.start("outsider")
+	return d
+}
+
+func TestLostTargetIsRecoveredToSource(t *testing.T) {
+	d := loseTargetOfHandover(t)
+	const recoverTarget = "haltsafe signer recover --home $NEW_ADMIN --to $ADMIN"
+	d.Start("recover", recoverTarget)
+	d.waitForStatus(`no\s+replica\s+of\s+cluster\s+next`)
+	d.Run("haltsafe signer confirm-moved --home $ADMIN")
+	d.Run(recoverTarget)
+	d.waitForPrecommit()
+	d.requireNoDoubleSignature()
+}
+
+func TestLostSourceAndTargetAreRecovered(t *testing.T) {
+	d := loseTargetOfHandover(t)
+	d.startCluster("spare", "a")
+	// No node keeps the target's claim.
+	d.stop("main/a", "primary", "outsider")
+	d.start("primary", "outsider")
+	d.Start("recover", "haltsafe signer recover --home $ADMIN --to spare/admin --credentials nodes")
+	const getStatus = "haltsafe signer status --home spare/admin"
+	const confirm = "haltsafe signer confirm-moved --home spare/admin"
+	d.waitForOutput(getStatus, `no\s+replica\s+of\s+cluster\s+main`)
+	d.Run(confirm)
+	d.waitForOutput(getStatus, "--cluster migration-target")
+	require.Contains(t, d.Run(confirm), "covers the 0 keys")
+	d.Run(confirm + " --cluster migration-target")
+	d.waitForPrecommit()
+	d.requireNoDoubleSignature()
+}
+
+func TestFirstRecoveryVetoesSecond(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.haltChain()
+	d.stop("main/a")
+	for _, step := range [][2]string{{"first", "1 of 1 keys can sign"}, {"second", `has\s+vetoed`}} {
+		cluster, expected := step[0], step[1]
+		d.startCluster(cluster, "a")
+		d.Start("recover", "haltsafe signer recover --home $ADMIN --credentials nodes --to "+cluster+"/admin")
+		getStatus := "haltsafe signer status --home " + cluster + "/admin"
+		d.waitForOutput(getStatus, "confirm-moved")
+		d.runf("haltsafe signer confirm-moved --home %s/admin", cluster)
+		d.waitForOutput(getStatus, expected)
+	}
+}
