@@ -51,7 +51,7 @@ type Options struct {
 	Blocks      Blocks
 	// Path is the file of pending transactions.
 	Path string
-	// PrunedHashesPath, if set, is the directory for the hashes of an external application's pruned transactions.
+	// PrunedHashesPath, if set, is the directory for the hashes of an external application's transactions.
 	PrunedHashesPath string
 	// GetUnobtainableHeight, which may be nil, returns a height up to which no peer supplies the missing blocks.
 	GetUnobtainableHeight func() int64

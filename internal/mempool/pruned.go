@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +25,13 @@ const (
 	// One write has the blocks up to the one that reaches maxPrunedBatchKeys.
 	maxPrunedBatchKeys = 1 << 16
 	reopenInterval     = time.Second
+	// Blocks that are not about to be pruned are recorded, and progressFileName is written, every recordIntervalBlocks.
+	recordIntervalBlocks = 256
+	progressFileName     = "height"
 )
 
-// prunedHashes is a database of an external application's transactions in the blocks that the node has pruned.
+// prunedHashes is a database of an external application's committed transactions. It outlasts pruning, and spares a
+// submission the search of every segment.
 type prunedHashes struct {
 	// database is nil while it is being opened or repaired.
 	database  atomic.Pointer[leveldb.DB]
@@ -54,12 +60,12 @@ func (m *Mempool) ReleaseBlocks(retainHeight int64) int64 {
 }
 
 // searchPrunedHashes must follow the search of the store, which may prune a block meanwhile.
-func (m *Mempool) searchPrunedHashes(hash chain.Hash) error {
+func (m *Mempool) searchPrunedHashes(database *leveldb.DB, hash chain.Hash) error {
 	if !m.recordsPrunedHashes() {
 		return nil
 	}
 	isCommitted, err := false, leveldb.ErrClosed
-	if database := m.pruned.database.Load(); database != nil {
+	if database != nil {
 		isCommitted, err = database.Has(getPrunedKey(hash), nil)
 	}
 	switch {
@@ -79,7 +85,7 @@ func (m *Mempool) searchPrunedHashes(hash chain.Hash) error {
 func (m *Mempool) maintainPrunedHashes(ctx context.Context) {
 	for m.recordsPrunedHashes() && ctx.Err() == nil {
 		if err := m.recordReleasedBlocks(ctx); err != nil {
-			m.options.Logger.Error("cannot record the transactions of pruned blocks", "path", m.options.PrunedHashesPath,
+			m.options.Logger.Error("cannot record the hashes of committed transactions", "path", m.options.PrunedHashesPath,
 				"error", err)
 			platform.Sleep(ctx, reopenInterval)
 		}
@@ -89,13 +95,30 @@ func (m *Mempool) maintainPrunedHashes(ctx context.Context) {
 func (m *Mempool) openPrunedHashes() (*leveldb.DB, error) {
 	path := m.options.PrunedHashesPath
 	if !m.pruned.isDamaged.Swap(false) {
-		if database, err := leveldb.OpenFile(path, nil); !leveldberrors.IsCorrupted(err) {
+		database, err := leveldb.OpenFile(path, &opt.Options{Strict: opt.DefaultStrict | opt.StrictJournal})
+		if !leveldberrors.IsCorrupted(err) {
 			return database, err
 		}
 	}
-	m.options.Logger.Error("the hashes of pruned transactions are damaged; keeping their intact files", "path", path)
+	if err := os.RemoveAll(m.getProgressPath()); err != nil {
+		return nil, err
+	}
+	m.options.Logger.Error("the hashes of committed transactions are damaged; keeping intact files", "path", path)
 	// This drops a damaged table whole. A table that the library rebuilds instead makes it panic.
 	return leveldb.RecoverFile(path, &opt.Options{Strict: opt.DefaultStrict | opt.StrictRecovery})
+}
+
+// getProgressPath is outside the database, where an old copy over the directory would keep the newest write.
+func (m *Mempool) getProgressPath() string {
+	return filepath.Join(m.options.PrunedHashesPath, progressFileName)
+}
+
+// loadProgress returns zero for a missing or damaged file. It repeats one interval, since a copy of a running node may
+// have a newer file than database.
+func (m *Mempool) loadProgress() int64 {
+	content, _ := os.ReadFile(m.getProgressPath())
+	record, _ := cutRecord(content)
+	return max(0, record.GetHeight()-recordIntervalBlocks)
 }
 
 func (m *Mempool) recordReleasedBlocks(ctx context.Context) error {
@@ -103,6 +126,7 @@ func (m *Mempool) recordReleasedBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.pruned.recordedHeight.Store(m.loadProgress())
 	m.pruned.database.Store(database)
 	for err == nil && waitForSignal(ctx, m.pruned.signal) && !m.pruned.isDamaged.Load() {
 		err = m.recordBatch(ctx, database)
@@ -116,13 +140,18 @@ func (m *Mempool) recordReleasedBlocks(ctx context.Context) error {
 
 func (m *Mempool) recordBatch(ctx context.Context, database *leveldb.DB) error {
 	var batch leveldb.Batch
-	height := max(m.pruned.recordedHeight.Load(), m.options.Blocks.Base())
-	for ; height < m.pruned.releasedHeight.Load() && ctx.Err() == nil; height++ {
+	recordedHeight, releasedHeight := m.pruned.recordedHeight.Load(), m.pruned.releasedHeight.Load()
+	endHeight := max(releasedHeight, m.getHeight()/recordIntervalBlocks*recordIntervalBlocks)
+	height := max(recordedHeight, m.options.Blocks.Base())
+	for ; height < endHeight && ctx.Err() == nil; height++ {
 		if batch.Len() >= maxPrunedBatchKeys {
 			sendSignal(m.pruned.signal)
 			break
 		}
 		block, _, err := m.options.Blocks.LoadBlock(height)
+		if errors.Is(err, store.ErrDamaged) && height >= releasedHeight {
+			break // It may still be repaired.
+		}
 		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrPruned) {
 			continue
 		}
@@ -133,9 +162,12 @@ func (m *Mempool) recordBatch(ctx context.Context, database *leveldb.DB) error {
 			batch.Put(getPrunedKey(hash), nil)
 		}
 	}
-	err := database.Write(&batch, &opt.WriteOptions{Sync: true})
-	if err == nil {
-		m.pruned.recordedHeight.Store(height)
+	if err := database.Write(&batch, &opt.WriteOptions{Sync: true}); err != nil {
+		return err
 	}
-	return err
+	m.pruned.recordedHeight.Store(height)
+	if height/recordIntervalBlocks == recordedHeight/recordIntervalBlocks {
+		return nil
+	}
+	return os.WriteFile(m.getProgressPath(), appendRecords(nil, height, [][]byte{nil}), 0o600)
 }

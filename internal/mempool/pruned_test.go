@@ -90,3 +90,31 @@ func TestUnrecordedBlocksAreNotPruned(t *testing.T) {
 	require.Zero(t, mempool.ReleaseBlocks(3))
 	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("new"), 1), ErrMissingBlocks)
 }
+
+func TestSubmissionSearchesOnlyUnrecordedBlocks(t *testing.T) {
+	const lastHeight = 3 * recordIntervalBlocks
+	directory, blocks := t.TempDir(), &testBlocks{}
+	for height := 2; height <= lastHeight; height++ {
+		blocks.addBlock(height, fmt.Sprint(height))
+	}
+	mempool, stop := startPrunedHashes(t, directory, blocks)
+	mempool.mutex.Lock()
+	mempool.height = lastHeight
+	mempool.mutex.Unlock()
+	// The third signal is taken only once the first has been handled.
+	waitForRecording := func() {
+		for range 3 {
+			mempool.pruned.signal <- struct{}{}
+		}
+	}
+	waitForRecording()
+	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("1"), lastHeight), ErrMissingBlocks)
+	blocks.addBlock(1, "1")
+	waitForRecording()
+	stop()
+
+	// A search of this block would now fail.
+	blocks.blocks[0] = nil
+	mempool, _ = startPrunedHashes(t, directory, blocks)
+	require.Equal(t, 3, countKnownCommits(t, mempool, "1", "600", fmt.Sprint(lastHeight), "new"))
+}

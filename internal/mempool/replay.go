@@ -23,7 +23,7 @@ const (
 // Blocks is the part of store.Store that the mempool reads.
 type Blocks interface {
 	Base() int64
-	FindTransactions(hash chain.Hash) ([]store.Location, error)
+	FindTransactionsFrom(hash chain.Hash, firstHeight int64) ([]store.Location, error)
 	LoadBlock(height int64) (*chain.Block, chain.BlockID, error)
 }
 
@@ -74,6 +74,7 @@ func (m *Mempool) filterReplays(transactions [][]byte, nextHeight int64) (uncomm
 
 // rememberCommits also removes them from the queues that no other step of Update prunes.
 func (m *Mempool) rememberCommits(committed [][]byte) {
+	sendSignal(m.pruned.signal)
 	for part := range slices.Chunk(committed, maxRememberedCommits) {
 		for _, transaction := range part {
 			m.committed.Add(maphash.Bytes(m.seed, transaction), m.height)
@@ -121,13 +122,15 @@ func (m *Mempool) searchStoredBlocks(transaction []byte, height int64) error {
 	if m.options.GetUnobtainableHeight != nil {
 		unobtainableHeight = max(unobtainableHeight, m.options.GetUnobtainableHeight())
 	}
-	locations, err := m.options.Blocks.FindTransactions(hash)
+	// If the database is reopened with a lower recordedHeight, this one gives an error.
+	database := m.pruned.database.Load()
+	locations, err := m.options.Blocks.FindTransactionsFrom(hash, m.pruned.recordedHeight.Load())
 	damage, isDamage := errors.AsType[store.Damage](err)
 	switch {
 	case len(locations) > 0:
 		return ErrCommitted
 	case err == nil || isDamage && damage.LastHeight <= unobtainableHeight:
-		return m.searchPrunedHashes(hash)
+		return m.searchPrunedHashes(database, hash)
 	}
 	return fmt.Errorf("%w; retry later or use another node: %w", ErrMissingBlocks, err)
 }

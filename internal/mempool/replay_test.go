@@ -45,8 +45,8 @@ func (b *testBlocks) LoadBlock(height int64) (*chain.Block, chain.BlockID, error
 	return b.blocks[height-1], chain.BlockID{}, nil
 }
 
-func (b *testBlocks) FindTransactions(hash chain.Hash) (locations []store.Location, err error) {
-	for height := int64(1); height <= b.getHeight(); height++ {
+func (b *testBlocks) FindTransactionsFrom(hash chain.Hash, firstHeight int64) (locations []store.Location, err error) {
+	for height := max(1, firstHeight); height <= b.getHeight(); height++ {
 		if block, _, loadErr := b.LoadBlock(height); loadErr != nil {
 			err = loadErr
 		} else if slices.Contains(chain.HashEachTransaction(block.Transactions), hash) {

@@ -15,7 +15,7 @@ var errRepairedDuringSearch = errors.New("they were stored during the search; re
 // FindBlock returns the height of the retained block with hash.
 func (s *Store) FindBlock(hash chain.Hash) (int64, error) {
 	var foundHeight int64
-	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
+	err := s.visitCandidateHeights(hash, 0, func(height int64) (bool, error) {
 		commit, err := s.LoadCommit(height)
 		if err == nil && commit.Block.Hash == hash {
 			foundHeight = height
@@ -37,8 +37,13 @@ type Location struct {
 // FindTransactions returns every occurrence of the transaction with hash in the retained blocks, oldest first.
 // With a Damage error, it returns those in the blocks that could be read, which include all above that Damage.
 func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
+	return s.FindTransactionsFrom(hash, 0)
+}
+
+// FindTransactionsFrom is FindTransactions, but need not search the blocks below firstHeight.
+func (s *Store) FindTransactionsFrom(hash chain.Hash, firstHeight int64) ([]Location, error) {
 	var locations []Location
-	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
+	err := s.visitCandidateHeights(hash, firstHeight, func(height int64) (bool, error) {
 		block, _, err := s.LoadBlock(height)
 		if err != nil {
 			return false, err
@@ -59,7 +64,7 @@ func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
 func (s *Store) FindLastNonceUse(
 	ctx context.Context, nonceHash chain.Hash, isUsedAt func(height int64) (bool, error),
 ) (lastHeight int64, err error) {
-	segments, repairs := s.listRetainedSegments()
+	segments, repairs := s.listRetainedSegments(0)
 	// Newest first, so that only a nonce from before an upgrade rebuilds the indexes of an archive.
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.firstHeight, a.firstHeight) })
 	for _, item := range segments {
@@ -97,18 +102,20 @@ func isReadFailure(err error) bool {
 	return err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged)
 }
 
-// listRetainedSegments returns the segments and repairs that have a retained height, and all repairs.
-func (s *Store) listRetainedSegments() (retained, repairs []*segment) {
+// listRetainedSegments returns the segments and repairs with a retained height from firstHeight on, and all repairs.
+func (s *Store) listRetainedSegments(firstHeight int64) (retained, repairs []*segment) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	isPruned := func(item *segment) bool { return item.lastHeight.Load() < max(s.base, item.firstHeight) }
+	isPruned := func(item *segment) bool { return item.lastHeight.Load() < max(s.base, firstHeight, item.firstHeight) }
 	return slices.DeleteFunc(slices.Concat(s.segments, s.repairs), isPruned), slices.Clone(s.repairs)
 }
 
 // visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns
 // true. If it never does, and some heights could not be searched, the result is the highest such Damage.
-func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) (bool, error)) error {
-	segments, repairs := s.listRetainedSegments()
+func (s *Store) visitCandidateHeights(
+	hash chain.Hash, firstHeight int64, visit func(height int64) (bool, error),
+) error {
+	segments, repairs := s.listRetainedSegments(firstHeight)
 	var heights []int64
 	for _, item := range segments {
 		candidates, err := s.listCandidateHeights(item, hash)
@@ -124,7 +131,7 @@ func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) 
 			return err
 		}
 	}
-	return s.checkSearchedAbove(0, repairs)
+	return s.checkSearchedAbove(firstHeight-1, repairs)
 }
 
 // checkSearchedAbove returns the highest Damage above height that a search which began with searchedRepairs has missed:
