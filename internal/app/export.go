@@ -56,7 +56,8 @@ func (a *Application) ExportGenesis(genesis *chain.Genesis, options ExportOption
 		}
 		exported.Unbondings = append(exported.Unbondings, GenesisUnbonding{
 			Delegator: entry.Key.Delegator, Validator: entry.Key.Validator, Amount: entry.Amount,
-			ElapsedBlocks: state.Height - entry.StartHeight,
+			// A pending slash, or the limit per block, can make an entry overdue.
+			ElapsedBlocks: min(state.Height-entry.StartHeight, state.Params.UnbondingBlocks),
 		})
 	}
 	for position := range state.accounts.Len() {

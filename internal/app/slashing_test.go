@@ -1,9 +1,13 @@
 package app
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
@@ -34,6 +38,22 @@ func TestExportCompletesAPendingSlash(t *testing.T) {
 	network.finalizeBlock()
 	require.NoError(t, network.ExportGenesis(&chain.Genesis{}, ExportOptions{AppHash: network.appHash}))
 	require.Equal(t, expectedBurned, network.state.Burned)
+}
+
+func TestExportWithOverdueUnbondingsStartsAChain(t *testing.T) {
+	network, _ := startLargeSlash(t)
+	network.finalizeBlocks(2)
+	genesis := chain.NewGenesis("next", time.Now())
+	require.NoError(t, network.ExportGenesis(genesis, ExportOptions{AppHash: network.appHash}))
+	state, err := genesis.NewState()
+	require.NoError(t, err)
+	next, err := Open(Options{FS: vfs.NewMem(), Directory: "next"})
+	require.NoError(t, err)
+	_, err = next.InitChain(t.Context(), &abcitypes.RequestInitChain{
+		ChainId: genesis.ChainID, InitialHeight: 1, AppStateBytes: genesis.AppState,
+		Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()),
+	})
+	require.NoError(t, errors.Join(err, next.Close()))
 }
 
 func TestLargeSlashHasBoundedResultsAndMissesNoStake(t *testing.T) {
