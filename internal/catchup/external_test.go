@@ -186,3 +186,19 @@ func TestNodeWithoutKeyDefersInitChainUntilAPeerHasRunIt(t *testing.T) {
 	require.NoError(t, syncers[1].config.Executor.RepeatHandshake(t.Context()))
 	require.True(t, isStartedAfterTimeout())
 }
+
+func TestFollowApplicationToHeightOneStoresTheStateOfInitChain(t *testing.T) {
+	t.Parallel()
+	network := executiontest.NewNetwork(t, 0, 10, 10)
+	source := network.StartNode(t, executiontest.Options{})
+	source.CommitTransferBlocks(t, 1, 1)
+	node, hosts := startWithApplicationAhead(t, network, source), newValidatorHosts(t, network, 0, 1)
+	syncer := startSyncer(t, newConfig(hosts[0], node))
+	startSyncer(t, newConfig(hosts[1], source))
+	p2ptest.Start(t, hosts...)
+	waitForState(t, syncer, source, hosts[1])
+	expected, expectedErr := source.Store.LoadState(0)
+	actual, actualErr := node.Store.LoadState(0)
+	require.NoError(t, errors.Join(expectedErr, actualErr))
+	executiontest.RequireSameState(t, expected, actual)
+}

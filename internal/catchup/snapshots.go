@@ -124,7 +124,8 @@ func (s *Syncer) restoreOffer(ctx context.Context, candidate *verifiedOffer) err
 
 // obtainCheckpoint returns the engine state of height from the store, or else from a peer that passes filter.
 func (s *Syncer) obtainCheckpoint(ctx context.Context, filter peerFilter, height int64) (store.Checkpoint, error) {
-	if height <= s.getHeight() {
+	// The stored state of height 0 may be the one from before InitChain.
+	if height > 0 && height <= s.getHeight() {
 		state, err := s.config.Store.LoadState(height)
 		return store.Checkpoint{State: state}, err
 	}

@@ -75,6 +75,12 @@ func (e *Executor) alignApplication(ctx context.Context, height int64, appHash [
 	if height+1 < blockStore.Base() {
 		return fmt.Errorf("blocks below %d: %w", blockStore.Base(), store.ErrPruned)
 	}
+	// Below a gap, the stored state of height 0 may be the one from before InitChain, and a snapshot may follow.
+	if height < blockStore.Height() {
+		if _, err := blockStore.LoadCommit(height + 1); err != nil {
+			return err
+		}
+	}
 	// ABCI repeats InitChain until the first commit. Only the built-in application has a checkpoint of height 0.
 	hasGenesisCheckpoint := e.hasCheckpointBarrier && len(appHash) > 0 && head != nil && len(head.AppHash) > 0
 	if height == 0 && !hasGenesisCheckpoint {

@@ -1,15 +1,18 @@
 package execution_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -66,4 +69,20 @@ func TestKeepHistoryAfterPowerLossInRestoreAndRepair(t *testing.T) {
 			isRestoring.Store(false)
 		})
 	}
+}
+
+func TestEmptiedApplicationAwaitsPeersBelowAGapFromBlockOne(t *testing.T) {
+	network := executiontest.NewNetwork(t, 0, 10)
+	source := network.StartNode(t, executiontest.Options{CheckpointInterval: 12})
+	source.CommitTransferBlocks(t, 18, 2)
+	options := executiontest.Options{FS: vfs.NewMem(), DeferInitChain: true,
+		WrapApplication: func(builtIn *app.Application) abci.Application { return struct{ abci.Application }{builtIn} }}
+	node := network.StartNode(t, options)
+	require.NoError(t, node.RestoreSnapshot(t.Context(), loadNewestSnapshot(t, source)))
+	require.NoError(t, errors.Join(node.Close(), options.FS.RemoveAll("data/app")))
+
+	node = network.StartNode(t, options)
+	require.ErrorIs(t, node.GetMismatch().Cause, store.ErrDamaged)
+	require.NoError(t, node.RestoreSnapshot(t.Context(), loadNewestSnapshot(t, source)))
+	require.Nil(t, node.GetMismatch())
 }

@@ -89,7 +89,8 @@ func (e *Executor) AdoptBlock(ctx context.Context, before *chain.State, entry st
 	checkpoint := store.Checkpoint{State: before, Commit: entry.Block.LastCommit}
 	isSkipping := e.config.Store.Height() < before.Height
 	err := e.config.Trusted.CheckBlock(entry.State.Height, entry.Commit.Block.Hash)
-	if err == nil && isSkipping {
+	// At height 0 the stored state may be the one from before InitChain.
+	if err == nil && !IsSameState(e.State(), before) {
 		err = e.moveStore(checkpoint, false)
 	}
 	if err == nil {
