@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
@@ -25,7 +30,7 @@ func ExportGenesis(
 	if n.config.ProxyApp != "" {
 		return nil, 0, errors.New("proxy_app is set: an external application exports its own state")
 	}
-	defer func() { err = errors.Join(err, n.closeState()) }()
+	defer func() { err = errors.Join(err, n.closeState(), restoreDataOwner(home)) }()
 	if err := n.loadStore(); err != nil {
 		return nil, 0, err
 	}
@@ -53,4 +58,22 @@ func ExportGenesis(
 	genesis.Params = state.Params
 	options.AppHash = state.AppHash
 	return genesis, state.Height, n.application.(*app.Application).ExportGenesis(genesis, options)
+}
+
+// restoreDataOwner gives the files that root has created by opening the state to the user that runs the node.
+func restoreDataOwner(home string) error {
+	paths, err := fs.Glob(os.DirFS(home), "data/*/*")
+	for _, path := range paths {
+		file, err := os.OpenFile(filepath.Join(home, path), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+		if errors.Is(err, syscall.ELOOP) { // A link must not give away its target.
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(configfile.SetDirectoryOwner(file), file.Close()); err != nil {
+			return err
+		}
+	}
+	return err
 }

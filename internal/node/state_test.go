@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,6 +78,25 @@ func TestExportSealedTruncationOnlyAtStatedHeight(t *testing.T) {
 	}
 	_, _, err := ExportGenesis(t.Context(), n.home, n.env, "next", 8, app.ExportOptions{})
 	require.NoError(t, err)
+}
+
+func TestExportByRootKeepsTheOwnerOfData(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can create files for another user")
+	}
+	const serviceUserID = 65534
+	n, _ := newStoppedNode(t, 3)
+	visitData := func(visit func(path string, info fs.FileInfo) error) {
+		require.NoError(t, filepath.Walk(filepath.Join(n.home, "data", "blocks"),
+			func(path string, info fs.FileInfo, err error) error { return cmp.Or(err, visit(path, info)) }))
+	}
+	visitData(func(path string, _ fs.FileInfo) error { return os.Chown(path, serviceUserID, serviceUserID) })
+	_, _, err := ExportGenesis(t.Context(), n.home, n.env, "next", 0, app.ExportOptions{})
+	require.NoError(t, err)
+	visitData(func(path string, info fs.FileInfo) error {
+		require.EqualValues(t, serviceUserID, info.Sys().(*syscall.Stat_t).Uid, path)
+		return nil
+	})
 }
 
 func TestRefusedAndIdleStartsAddNoSegment(t *testing.T) {
