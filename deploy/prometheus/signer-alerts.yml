@@ -19,11 +19,12 @@ groups:
           and on (cluster, key) haltsafe_signer_key_nodes > 0
           and on (cluster, key) haltsafe_signer_key_fenced == 0
           unless on (cluster, key) haltsafe_signer_key_stopped == 1
-      # Those of them for which no node, on any replica, sees new blocks.
+      # Those of them for which no node of an unfenced replica sees new blocks.
       - record: key:haltsafe_signer_sees_no_block
         expr: >
           key:haltsafe_signer_can_sign and on (cluster, key) haltsafe_signer_key_chain_halted == 1
-          unless on (cluster, key) (haltsafe_signer_key_chain_halted == 0 and haltsafe_signer_key_nodes > 0)
+          unless on (cluster, key)
+          (haltsafe_signer_key_chain_halted == 0 and haltsafe_signer_key_nodes > 0 and haltsafe_signer_key_fenced == 0)
       # Those of them with a node that reaches enough power to confirm a halt.
       - record: key:haltsafe_signer_chain_halted
         expr: >

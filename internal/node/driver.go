@@ -158,6 +158,8 @@ func (n *node) runEffect(effect core.Effect) {
 			"commit", effect.Commit.Message)
 	case core.ReportHalt:
 		n.logHalt(effect.IsHalted)
+		n.signing.isHaltReported = effect.IsHalted
+		n.publishView()
 	case core.SetOwnStatement:
 		n.gossip.SetOwnStatement(gossip.Statement(effect.Statement))
 	case core.SetStatementDemand:

@@ -19,6 +19,7 @@ const maxRecentLatencies = 256
 
 // signingState tracks this node's requests and the key's record.
 type signingState struct {
+	isHaltReported bool
 	// requestTimes has an entry per open request. The session ends each one, if only by expiry.
 	requestTimes        map[chain.Message]time.Duration
 	recentLatencies     []time.Duration
@@ -75,7 +76,7 @@ func (n *node) publishView() {
 	if n.signer == nil || n.isViewWithheld {
 		return
 	}
-	n.height.CaughtUp = !n.isCatchingUp
+	n.height.CaughtUp, n.height.MayBeSlow = !n.isCatchingUp, !n.signing.isHaltReported
 	n.signer.SetView(n.height.View)
 }
 

@@ -44,7 +44,6 @@ var expectedFailures = map[string]expectedFailure{
 	"repeated_replacement.py":          {symptom: `the successor is cut off`},
 	"key_change_blocks_upgrade.py":     {symptom: `credential issue printed .* runs an earlier release`},
 	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
-	"standby_hides_halt.py":            {symptom: `the status omitted the halt`, isRace: true},
 	"stock_pending_floor.py":           {symptom: `no signature in 130 blocks; the status asks for a resume: True`},
 	"replay_after_snapshot.py":         {symptom: `the transaction executed at 2 heights`},
 	"unused_homes.py":                  {symptom: `the command exited with 0; .* has the change: False`},

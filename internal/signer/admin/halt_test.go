@@ -24,6 +24,19 @@ func TestNodeThatIsCutOffIsNoHalt(t *testing.T) {
 	require.Equal(t, "the chain is halted", diagnoseNodes(report).Summary)
 }
 
+func TestLiveNodeOfFencedReplicaHidesNoIsolation(t *testing.T) {
+	report := reportKey(func(status *protocol.KeyStatus) {
+		if status.Replica.Index == 1 {
+			status.Fence = &protocol.Fence{Missing: "a peer"}
+			status.Height, status.HighWaterMark.Height = 1000, 1000
+		} else {
+			status.Halted, status.MayBeIsolated = true, true
+		}
+	})
+	require.False(t, report.Signing)
+	require.Contains(t, diagnoseNodes(report).Remedy, "isolated")
+}
+
 func TestKeyWithoutRecentSignatureIsNotSigning(t *testing.T) {
 	contents, all := newHealthyCluster(1)
 	for _, reply := range all {

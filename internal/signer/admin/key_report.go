@@ -101,7 +101,15 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		}
 		report.hasKeyHolder = report.hasKeyHolder || !member.Witness
 	}
-	report.Halted, report.MayBeIsolated = readHalt(statuses, chainHeight)
+	// A replica without a majority follows the requests of its node, but signs none of them.
+	unfenced := slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool {
+		return status.Fence != nil && len(report.Fences) < len(statuses)
+	})
+	var markHeight int64
+	for _, status := range unfenced {
+		markHeight = max(markHeight, status.HighWaterMark.Height)
+	}
+	report.Halted, report.MayBeIsolated = readHalt(unfenced)
 	custody := readCustody(cluster.ID, statuses)
 	hasCurrentClaims := func(status *protocol.KeyStatus) bool { return status.HasClaimsAt(report.HighWaterMark.Height) }
 	if !slices.ContainsFunc(statuses, hasCurrentClaims) {
@@ -122,7 +130,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		!report.Halted && report.NodeCount > 0
 	report.hasJustArrived = custody.arrivalHeight > 0 && chainHeight <= custody.arrivalHeight+maxMarkLag
 	report.Signing = report.CanSign && report.NodeCount > 0 &&
-		(chainHeight <= report.HighWaterMark.Height+maxMarkLag || report.hasJustArrived)
+		(chainHeight <= markHeight+maxMarkLag || report.hasJustArrived)
 	report.Signing = report.Signing && !report.MayBeIsolated
 	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
 	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
@@ -143,13 +151,16 @@ func hasEveryKeyHolder(cluster registry.Cluster, statuses []*protocol.KeyStatus)
 	return true
 }
 
-// readHalt considers only the nodes near chainHeight, since one that is cut off sees no block either.
-func readHalt(statuses []*protocol.KeyStatus, chainHeight int64) (isHalted, mayBeIsolated bool) {
-	isConfirmed := false
+// readHalt considers only the nodes near the highest height, since one that is cut off sees no block either.
+func readHalt(statuses []*protocol.KeyStatus) (isHalted, mayBeIsolated bool) {
+	isConfirmed, chainHeight := false, int64(0)
+	for _, status := range statuses {
+		chainHeight = max(chainHeight, status.Height)
+	}
 	for _, status := range statuses {
 		switch {
 		case status.Height < chainHeight-maxMarkLag:
-		case status.Halted:
+		case status.ShowsHalt():
 			isHalted, isConfirmed = true, isConfirmed || !status.MayBeIsolated
 		case status.NodeCount > 0:
 			return false, false

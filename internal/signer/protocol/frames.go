@@ -164,6 +164,8 @@ type Hello struct {
 type Report struct {
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`
+	// MayBeSlow qualifies Halted: the node does not report a halt to its own clients yet.
+	MayBeSlow bool `json:"may_be_slow,omitempty"`
 	// MayBeIsolated qualifies Halted: the validators that the node cannot reach could be committing.
 	MayBeIsolated bool `json:"may_be_isolated,omitempty"`
 	// GenesisHash and Claims count only in an administrator's Command.

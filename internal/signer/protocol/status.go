@@ -93,7 +93,9 @@ type KeyStatus struct {
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`
-	// MayBeIsolated means that every node also reports that it may be cut off from a live chain.
+	// NodeReportsHalt is what ShowsHalt returns, if set. Nodes do not get it.
+	NodeReportsHalt *bool `json:"node_reports_halt,omitempty"`
+	// MayBeIsolated qualifies ShowsHalt: every node that reports the halt may be cut off from a live chain.
 	MayBeIsolated bool `json:"may_be_isolated,omitempty"`
 	// BlockedByPendingClaim repeats Report.BlockedByPendingClaim.
 	BlockedByPendingClaim bool `json:"promised,omitempty"`
@@ -120,6 +122,15 @@ type KeyStatus struct {
 	TakeOver  bool           `json:"take_over,omitempty"`
 	Migration Migration      `json:"migration,omitzero"`
 	Missed    []MissedBlocks `json:"missed,omitempty"`
+}
+
+// ShowsHalt reports whether operators are told of a halt. Halted, which serves halt proofs, begins before the nodes
+// report one, and ends when any of them restarts.
+func (s *KeyStatus) ShowsHalt() bool {
+	if s.NodeReportsHalt == nil {
+		return s.Halted
+	}
+	return *s.NodeReportsHalt
 }
 
 // HasClaimsAt is false if Claims are known only below height, as after a restart beside a node that lags.

@@ -22,4 +22,6 @@ type View struct {
 	Reachable chain.Bitmap
 	// CaughtUp is false while the node knows that it is behind.
 	CaughtUp bool
+	// MayBeSlow is set until the node itself reports a halt, which takes longer than the quiet period.
+	MayBeSlow bool
 }

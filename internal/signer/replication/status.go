@@ -45,6 +45,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	}
 	status := r.buildKeyStatus(key)
 	status.Missed = slices.Clone(key.missed)
+	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt()
 	status.HasFinalMark = key.HasFinalMark(r.hasFormerRecord(id))
 	carried := key.chain.GetCarriedClaims()
 	status.PendingDigest = carried.Digest
@@ -76,7 +77,6 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		Height: height, Halted: isHalted, BlockedByPendingClaim: key.isBlockedByPendingClaim(),
 		Retired: key.IsRetired(current), TakeOver: key.IsTakingOver(key.GetLatestGroup()), Migration: key.GetMigration(),
 	}
-	status.MayBeIsolated = key.mayBeIsolated()
 	if status.Migration.Retirement != nil {
 		status.Migration.Retirement = key.durableRetirement
 	}
@@ -108,14 +108,27 @@ func (k *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 	return highest, isHalted
 }
 
-func (k *keyState) mayBeIsolated() (hasReport bool) {
+// describeHalt returns nil if no node has sent a report. One node suffices, unless the key has passed its height.
+func (k *keyState) describeHalt() (isHalted *bool, mayBeIsolated bool) {
+	_, isEveryNodeHalted := k.getReport()
+	var reportCount, haltedCount, isolatedCount int
 	for _, node := range k.nodes {
-		if node.report != nil && !node.report.MayBeIsolated {
-			return false
+		report := node.report
+		if report == nil {
+			continue
 		}
-		hasReport = hasReport || node.report != nil
+		reportCount++
+		if report.Halted && !report.MayBeSlow && (isEveryNodeHalted || report.Height >= k.getHeight()) {
+			haltedCount++
+			if report.MayBeIsolated {
+				isolatedCount++
+			}
+		}
 	}
-	return hasReport
+	if reportCount == 0 {
+		return nil, false
+	}
+	return new(haltedCount > 0), haltedCount > 0 && isolatedCount == haltedCount
 }
 
 func (k *keyState) isBlockedByPendingClaim() bool {

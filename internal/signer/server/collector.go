@@ -101,9 +101,9 @@ var keyGauges = []struct {
 		func(key *protocol.KeyStatus) float64 { return float64(key.HighWaterMark.Round) }},
 	{"key_nodes", "Nodes that are connected for the key.",
 		func(key *protocol.KeyStatus) float64 { return float64(key.NodeCount) }},
-	{"key_chain_halted", "1 if every node of the key reports a halt.",
-		func(key *protocol.KeyStatus) float64 { return convertBool(key.Halted) }},
-	{"key_may_be_isolated", "1 if every node of the key sees no new block, and reaches under a third of the power.",
+	{"key_chain_halted", "1 if a node reports a halt at the key's latest height.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.ShowsHalt()) }},
+	{"key_may_be_isolated", "1 if every node that reports that halt reaches under a third of the power.",
 		func(key *protocol.KeyStatus) float64 { return convertBool(key.MayBeIsolated) }},
 	{"key_last_missed_height", "Latest height whose commit lacks the key's precommit, or 0.",
 		func(key *protocol.KeyStatus) float64 {

@@ -45,7 +45,8 @@ func scheduleReport(c *base.Context, endpoint *base.Endpoint, report *protocol.R
 	hasClaimChanged := endpoint.ReportedSequence != claims.Latest.GetSequence() ||
 		sent.Height < claims.EffectiveHeight && report.Height >= claims.EffectiveHeight
 	if hasClaimChanged || sent.Halted != report.Halted || sent.Progress != report.Progress ||
-		sent.MayBeIsolated != report.MayBeIsolated || sent.BlockedByPendingClaim != report.BlockedByPendingClaim {
+		sent.MayBeSlow != report.MayBeSlow || sent.MayBeIsolated != report.MayBeIsolated ||
+		sent.BlockedByPendingClaim != report.BlockedByPendingClaim {
 		endpoint.NextReport = c.NewBackoff(reportRetryInterval)
 		endpoint.NextPoll = c.Now + reportRetryInterval
 		return true

@@ -1,0 +1,29 @@
+package replication_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func TestShowHaltOnceAnyCurrentNodeReportsIt(t *testing.T) {
+	world, _, replica := startRestarted(t)
+	primary, standby := connectNode(replica), connectNode(replica)
+	for _, node := range []*testNode{primary, standby} {
+		node.sendReport(protocol.Report{Halted: true, MayBeSlow: true})
+	}
+	require.True(t, getStatus(replica).Halted)
+	require.False(t, getStatus(replica).ShowsHalt())
+
+	standby.sendReport(protocol.Report{}) // It has restarted.
+	primary.sendReport(protocol.Report{Halted: true, MayBeIsolated: true})
+	require.True(t, getStatus(replica).ShowsHalt())
+	require.True(t, getStatus(replica).MayBeIsolated)
+
+	advanceChain(world, world.Chain.GetHeight()+1)
+	standby.sendReport(protocol.Report{})
+	require.False(t, getStatus(replica).ShowsHalt())
+	require.False(t, getStatus(replica).MayBeIsolated)
+}
