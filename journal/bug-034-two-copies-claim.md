@@ -15,7 +15,7 @@ sooner.
 there now fails on a second timestamp, and the random test has lost its exemption. `test/stock` `TestMockChain`:
 `TwoCopiesSignOneMessagePerSlot`.
 
-**Cost.** A cold start or an import takes 60 to 75 blocks instead of 12 to 16, and the key precommits about 20 of them. With
+**Cost.** A cold start or an import takes 60 to 80 blocks instead of 12 to 16, and the key precommits about 20 of them. With
 a tenth of the precommits lost and a tenth nil, 600 simulated runs with one to three copies took a median of about 70
 blocks, and at most 248. The tests that asserted the old length were changed to the new one.
 
@@ -28,7 +28,7 @@ blocks, and at most 248. The tests that asserted the old length were changed to 
 | A tag in the signature's nonce, over an identical message | Not built. It would keep the 12 to 16 blocks, but still gives one slot two signatures |
 | A timestamp before the block's | Rejected: CometBFT's median takes the earlier of two, which can make the next block invalid |
 
-**Still open.** A resume beside a copy that runs, against the operator's statement. That copy now skips the two heights
-after a block at which the chain has stalled, which covers a resume in practice, but that is a timeout and no proof. The
-resumed key may need nil where the other precommits the block, and a resumed key with half of a commit must not use the
-derived timestamp.
+**Beside a resume.** That takes a [false statement](limit-false-statement.md) that no other copy runs. The copy skips the two
+heights after a stall that it has seen. One that was stopped or behind skips them if the halt has lasted over about 30 s, because its node's
+timestamp is then too late (`TestCopyThatMissedTheStallDoesNotVoteBesideResume`). No rule can do without such timeouts: the copy may have
+precommitted the block before the halt, while the resumed key needs nil.

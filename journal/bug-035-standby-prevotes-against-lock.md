@@ -5,13 +5,19 @@ another in the next round.
 
 **Cause.** Privval carries no polka, so stock keys had no lock rule.
 
-**Fix.** Only a node that has itself asked to precommit a block, in the lock's round or later, may prevote another. For any
-other the key signs nil, which reaches the node through its peer port.
+**Fix.** The key prevotes its locked block, unless the node has itself asked to precommit a block in the lock's round or later,
+or an attached node shows a later polka for another block (`lease/lock.go`). Peers tell a restarted replica which nodes have
+asked. After a cold start or a migration only the polka counts.
 
-**Tests.** `signer/lease` `TestOnlyLockedNodePrevotesAgainstTheLock`. `test/stock` `TestMockChain`:
-`StandbyDoesNotPrevoteAgainstLock`.
+**Tests.** `signer/lease` `TestOnlyLockedNodePrevotesAgainstTheLock`, `TestNodeLockSurvivesRestartsOfEachReplica`. `test/stock`
+`TestMockChain`: `StandbyDoesNotPrevoteAgainstLock`, `LaterPolkaEndsLockAfterMigration`.
 
-**Cost.** A chain that needs the key may wait for the node that has the lock; after a replica's restart, for that node's
-restart too. A node whose log is wiped within the height is still trusted, as with a key file.
+**Cost.** A node gets a prevote that it has not asked for only through its peer port, after 2 s. A chain that needs the key
+waits until the locked block is proposed again. A node whose log is wiped within the height is still trusted, as with a key file.
 
-**Rejected.** A refusal: the round could never end on a chain that needs the vote.
+| Option | Result |
+|---|---|
+| Refuse the prevote | The round could never end on a chain that needs the vote |
+| Prevote nil instead | The first fix, and unsafe. Up to v0.38 a polka for nil unlocks the primary, which may then prevote another block |
+| Keep the nodes' locks only in one replica's memory | The first fix. After a restart the key could never follow a later polka |
+| Store the locking node with the lock | Rejected: after a migration, the same replica name and loopback address are another node |

@@ -12,7 +12,13 @@ so the next command with that home retires it on the old replicas.
 
 **Cost.** A node whose only signer is stopped waits some seconds for each new connection.
 
-**Still open.** Old replicas that get the connection before any commit or command tells them can claim, and then stop the
-new cluster. They sign nothing twice. Their disks and inputs equal those of a cluster that has only restarted.
-
 A model that checked the fix found that the mark in the lost home blocked a second recovery. Naming the key now allows one.
+
+It also found that old replicas which returned unattended, while the new cluster was down, still claimed: they took every earlier
+precommit for their own. A key now stops if a precommit lies above the mark of a majority of intact logs, and lacks the tag of their
+last votes. Replicas sample the heights that they have skipped for one (`chainwatch/history.go`). Tests: `TestLostClusterStopsWhenItReturns`,
+and `TestMockChain`'s `LostClusterStopsAfterLongAbsence`. The cost is a `signer resume` after a majority is silently rolled back to an earlier tag.
+
+**No fix is possible** for old replicas that return without their logs, or whose nodes no longer have the new cluster's precommits. Their
+disks and inputs equal those of the only cluster after a restore or an outage, which must claim. They sign nothing twice
+(`test/known/stock_old_cluster.py`). The samples can also miss a cluster that signed for under a sixteenth of the absence that followed.

@@ -10,10 +10,7 @@ halted the chain with no fault. So did a second failure while a key's lease had 
 
 **Tests.** `signer/lease` `TestLeaseLastsUntilTheKeyJoinsTheValidators`.
 
-**Still open.** A lease that has expired, also because the RPC skipped heights while its node synced, needs `signer resume
---height` in a halt. Another copy may then precommit the block at that height, while this one may need nil to end the round.
-A silent holder looks like a lost one, so only giving up automatic claims would make the grant safe. Granting it beside a
-reference RPC would trade a stall for a double vote.
-
 A model that checked the fix found that a new node's block sync still ended the first lease. That lease now begins only once
 an RPC has caught up (`TestMockChain`, `FirstLeaseBeginsAfterSync`).
+
+A lease that has expired still [needs `signer resume --height`](limit-stock-expired-lease.md) in a halt.

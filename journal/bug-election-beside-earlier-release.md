@@ -19,6 +19,7 @@ of 73 blocks, and at most 295.
 
 **Failed.** A first vote only at the epoch's own heights made the last holder miss 15 or more blocks, instead of at most 11.
 
-**Still open.** That first vote and the claim of 2c8fdea can be one precommit with two timestamps, as between two copies on
-2c8fdea. CometBFT does not punish that. The vote has no other height to go to: that release may sign at each.
-`test/known/stock_copy_of_earlier_release.py` shows it.
+**No fix is possible** for the rest. That first vote and the claim of 2c8fdea can be one precommit with two timestamps, as between two
+copies on 2c8fdea. CometBFT does not punish that. Some vote must be the first, and that release may sign at each height with a tag that
+nobody else knows: a claim at an even one, and any vote at the odd one after a committed claim. Only the block that is being decided shows
+whether there was one. Waiting longer only moves the race to a copy that starts later. `test/known/stock_copy_of_earlier_release.py` shows it.

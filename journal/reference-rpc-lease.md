@@ -8,3 +8,7 @@ Requiring that all commits above the mark lack the key closes that case, but sti
 claim. So the grant is now only what the cluster would have had without its restart: the ten heights after the key's last
 verified commit, and only if its own mark is above that commit. A lease that had expired, and a chain with fewer than two
 blocks, need the command.
+
+The reproduction passed three of five runs on the faulty code. It was not kept, but that code shows a race. It refused the grant if any
+RPC showed a vote above the cluster's mark. So the fault needed a last commit without the key, and an inspection before the new holder's
+first prevote. `TestMockChain`'s `ReferenceGrantsNoLeaseOfSuccessor` fixes both conditions, and fails in every run with the former rule.

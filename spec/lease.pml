@@ -77,6 +77,13 @@ inline decide_votes(copy, height) {
 #ifdef UNFENCE_AFTER_ABSENCE
 	is_leased = is_leased || is_absent;
 #endif
+#ifdef INCUMBENT_KEEPS_LEASE
+	/* Even if no commit shows another copy. */
+	for (earlier : 1 .. height - 1) {
+		is_incumbent = is_incumbent && (commits[earlier] == ABSENT || commits[earlier] == get_tag(copy))
+	}
+	is_leased = is_leased || is_incumbent;
+#endif
 #ifndef NO_CLAIM_FLOOR
 	is_absent = is_absent && height >= generated + LENGTH + 2;
 #endif

@@ -26,8 +26,8 @@ const (
 	recoveryDelay = 30 * time.Second
 	repairTimeout = 3 * time.Minute
 	moveTimeout   = 2 * time.Minute
-	// electionTimeout covers an election in which the nodes get most blocks too late to precommit them.
-	electionTimeout = 3 * time.Minute
+	// maxElectionBlockCount covers an election in which the nodes get many blocks too late to precommit them.
+	maxElectionBlockCount = 250
 )
 
 var (
@@ -43,10 +43,11 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 		reviveReplica = func(name string) { d.start(name) }
 	}
 	hasPrecommit, getHaltedHeight := d.watchPrecommits(), d.watchHalt()
-	problemTimes, timeout := map[admin.Problem]time.Time{}, repairTimeout+d.getElectionTimeout()
-	for started := time.Now(); time.Since(started) < timeout; time.Sleep(250 * time.Millisecond) {
+	problemTimes, timer := map[admin.Problem]time.Time{}, d.startRepairTimer()
+	for ; timer.elapsed < repairTimeout; time.Sleep(250 * time.Millisecond) {
 		cluster = cmp.Or(d.recoveryTargets[cluster], cluster)
 		status := d.getStatus(cluster)
+		timer.addStatus(status)
 		if hasPrecommit() && status.Ready && status.Keys[0].Signing {
 			clear(d.lostLogs)
 			return
@@ -66,11 +67,37 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 	require.FailNow(d.t, "following the status did not end with the key signing", screen)
 }
 
-func (d *deployment) getElectionTimeout() time.Duration {
-	if d.isStock {
-		return electionTimeout
+// repairTimer leaves out the time in which a stock key's election advances, and bounds that in blocks instead.
+type repairTimer struct {
+	*deployment
+	elapsed                        time.Duration
+	lastTime                       time.Time
+	lastHeight, electionBlockCount int64
+}
+
+func (d *deployment) startRepairTimer() *repairTimer {
+	return &repairTimer{deployment: d, lastTime: time.Now()}
+}
+
+func (r *repairTimer) addStatus(status admin.Status) {
+	height := r.lastHeight
+	if result, err := r.rpc.Status(r.t.Context()); err == nil {
+		height = result.SyncInfo.LatestBlockHeight
 	}
-	return 0
+	isElecting := slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool {
+		return strings.Contains(problem.Summary, "a lease, which the key claims")
+	})
+	if isElecting && r.lastHeight > 0 && height > r.lastHeight {
+		r.electionBlockCount += height - r.lastHeight
+		require.LessOrEqual(r.t, r.electionBlockCount, int64(maxElectionBlockCount), "the key has claimed no lease")
+	} else {
+		r.elapsed += time.Since(r.lastTime)
+	}
+	if !isElecting && r.electionBlockCount > 0 {
+		r.logf("the election has ended after %d blocks", r.electionBlockCount)
+		r.electionBlockCount = 0
+	}
+	r.lastTime, r.lastHeight = time.Now(), height
 }
 
 func (d *deployment) getStatus(cluster string) (status admin.Status) {

@@ -288,8 +288,10 @@ func (r *randomRun) prepareMove(command string) (target, script string) {
 // completeMove repeats script until it succeeds. In between, it runs the commands that either cluster's status prints,
 // and starts the stock nodes that it names.
 func (r *randomRun) completeMove(target, script string) {
-	getHaltedHeight := r.watchHalt()
-	shell.WaitWithTimeout(r.t, "the key has moved", moveTimeout+r.getElectionTimeout(), func() bool {
+	getHaltedHeight, timer := r.watchHalt(), r.startRepairTimer()
+	for hasMoved := false; !hasMoved; time.Sleep(100 * time.Millisecond) {
+		timer.addStatus(r.getStatus(target))
+		require.Less(r.t, timer.elapsed, moveTimeout, "the key has not moved")
 		haltedHeight := getHaltedHeight()
 		for _, cluster := range []string{r.cluster, target} {
 			for _, problem := range r.getStatus(cluster).Problems {
@@ -299,8 +301,8 @@ func (r *randomRun) completeMove(target, script string) {
 				}
 			}
 		}
-		return r.tryLogged(script)
-	})
+		hasMoved = r.tryLogged(script)
+	}
 	r.formerCluster = r.cluster
 	r.cluster = target
 	r.stop(r.listReplicas(r.formerCluster)...)

@@ -1,7 +1,9 @@
-"""After `signer recover` of a CometBFT key, the old replicas return while the new one is down, take its node, and sign.
+"""After `signer recover` of a CometBFT key, the old replica returns without its log while the new one is down, and signs.
 
 CONTROL=1 runs `signer status` with the old admin home first.
 """
+import shutil
+
 from harness.stock import *
 
 
@@ -14,6 +16,7 @@ def check_old_cluster():
     old.run_admin("signer", "recover", "--to", "new/admin", "--timeout", "240s")
     new.kill_replicas("a")
     recovery_height = other.get_height()
+    shutil.rmtree("old/a/data")
     start_process("old-a", "haltsafe", "signer", "start", "--home", "old/a")
     if IS_CONTROL:
         require_within(lambda: old.get_status()["replicas"][0]["reachable"], 30, "the old replica")

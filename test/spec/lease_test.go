@@ -17,6 +17,7 @@ func TestLease(t *testing.T) {
 		{"claims without an election", "NO_ELECTION", doubleVote},
 		{"a lease from the height after the claim", "LEASE_FROM_NEXT_HEIGHT", doubleVote},
 		{"the last holder never needs an election", "INCUMBENT_FOR_GOOD", doubleVote},
+		{"the last holder signs after its lease", "INCUMBENT_KEEPS_LEASE", doubleVote},
 		{"commits from before the key is a validator count", "ABSENT_BEFORE_JOIN", doubleVote},
 		{"a late node can claim with nil", "PROBE_NIL_CLAIM", "!(may_elect_nil)"},
 		{"any claim may be nil", "CLAIM_NIL", doubleVote},

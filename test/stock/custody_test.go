@@ -79,7 +79,7 @@ func importIntoTwoClusters(n *network) {
 	n.startNode(n.nodes[1])
 	n.startAttachedNode(n.nodes[0])
 	second.requireFencedOnLiveChain()
-	n.waitForSignatures("one cluster signs", keys...)
+	n.waitForClaim("one cluster signs", n.newSignatureCondition(keys))
 }
 
 // rollBackBehindStaleNode shows a rolled-back cluster, for duration, a chain that seems halted where it left off.
@@ -146,21 +146,7 @@ func restoreBehindNodeWithLastVote(n *network) {
 	n.Run("cp -a cluster backup")
 	n.waitForSignatures("the backup is stale", keys...)
 	n.nodes[1].kill()
-	// With a precommit of the first node, the second may have committed a block that the first lacks.
-	for n.hasUndecidedPrecommit(n.nodes[0]) {
-		n.startNode(n.nodes[1])
-		n.waitForSignatures("the chain continues", keys...)
-		n.nodes[1].kill()
-	}
 	n.loseLogsOfLastVote(keys, "rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r")
-}
-
-func (n *network) hasUndecidedPrecommit(node *node) bool {
-	height := n.getHeight()
-	return slices.ContainsFunc(n.readOwnMessages(node), func(message consensusproto.Message) bool {
-		vote := message.GetVote().GetVote()
-		return vote.GetHeight() > height && vote.GetType() == cmtproto.PrecommitType
-	})
 }
 
 // rollBackWithinHalt leaves logs that look intact, and that no commit contradicts.
@@ -192,9 +178,10 @@ func (n *network) loseLogsOfLastVote(keys []chain.PublicKey, restoreScript strin
 	n.startNode(n.nodes[1])
 	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress,
 		"--rpc "+n.nodes[0].getRPCURL()+" --reference-rpc "+n.nodes[1].getRPCURL())
-	n.waitForStatus(fmt.Sprint("--height ", haltedHeight))
+	// With a precommit of the first node, the second may have committed a block that the first lacks.
+	n.waitForStatus(fmt.Sprintf(`--height (%d|%d)\b`, haltedHeight, haltedHeight+1))
 	// The node that has the vote is still stopped.
-	n.t.Log(n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ", haltedHeight)))
+	n.t.Log(n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ", n.getHeight())))
 	n.startNode(n.nodes[0])
 	n.followStatus("the chain resumes", keys...)
 	n.requireOneSignaturePerSlot()
@@ -230,6 +217,29 @@ func recordVoteForLostBlock(n *network) {
 	n.waitForSignatures("the chain gets the recorded prevote", keys...)
 }
 
+// relayPrecommitOfLostNode has a round that can end only with a precommit whose extension no running node knows.
+func relayPrecommitOfLostNode(n *network) {
+	key := n.generateKey("validator")
+	n.writeGenesis([]chain.PublicKey{key, n.getFileKey(n.nodes[1])}, 2, 3)
+	lost := n.attachProbe("cluster", "b", "")
+	require.NotNil(n.t, lost.requestVote(cmtproto.PrevoteType, 1, 0, blockX))
+	precommit := newVote(cmtproto.PrecommitType, 1, 0, blockX)
+	address := key.Address()
+	precommit.ValidatorAddress, precommit.ValidatorIndex = address[:], 1
+	if n.hasExtensions {
+		precommit.Extension = make([]byte, extensionSize)
+	}
+	require.NoError(n.t, lost.SignVote(chainID, precommit))
+	n.Run("mkdir node1/data/cs.wal; touch node1/data/cs.wal/wal")
+	n.startAttachedNode(n.nodes[0])
+	n.startNode(n.nodes[1])
+	shell.WaitUntil(n.t, "the other validator has left round 0", func() bool {
+		return slices.ContainsFunc(n.readOwnMessages(n.nodes[1]), func(message consensusproto.Message) bool {
+			return message.GetVote().GetVote().GetRound() > 0
+		})
+	})
+}
+
 func launchWithKeyOfAnotherChainID(n *network) {
 	n.Run(`echo '{"height": "100", "round": 0, "step": 3}' > state.json
 		haltsafe key import earlier --home cluster/admin --chain-id stock-0 --stock --format cometbft \
@@ -254,7 +264,7 @@ func claimBesideOtherKeyType(n *network) {
 	})
 	n.startAttachedNode(n.nodes[0])
 	n.startNode(n.nodes[1])
-	shell.WaitWithTimeout(n.t, "the key has claimed a lease", claimTimeout, func() bool {
+	n.waitForClaim("the key has claimed a lease", func() bool {
 		_, status := n.getStatus()
 		return status.Ready && status.Keys[0].HighWaterMark.Height > 0
 	})

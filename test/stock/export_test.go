@@ -147,7 +147,7 @@ func (n *mockNetwork) interruptMigration() {
 	n.startCluster("next")
 	n.migrateKey()
 	n.restartReplicas("cluster", `sed -i '/"delivered": true/d' cluster/{$r,admin}/config/registry.json; `+
-		`find cluster/$r -name '*signed*' -delete`)
+		`rm -f cluster/$r/config/relayed.json`)
 }
 
 func resumeAfterLossOfTarget(n *mockNetwork) {

@@ -13,20 +13,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
-// maxClaimBlockCount is well above the blocks that a key needs to claim a lease.
-const maxClaimBlockCount = 250
+// maxClaimBlockCount adds the blocks until a node that precommits only nil gets its first vote and its claim.
+const maxClaimBlockCount = claimBlockCount + 35
+
+var blockX, blockY = chaintest.NewBlockID("X"), chaintest.NewBlockID("Y")
 
 // TestMockChain runs the signer's own processes beside a chain whose blocks, RPCs and requests the test controls.
 func TestMockChain(t *testing.T) {
 	t.Parallel()
 	executable := testnettest.BuildBinary(t)
-	for _, tests := range []map[string]func(*mockNetwork){resumeTests, exportTests, statusTests} {
+	for _, tests := range []map[string]func(*mockNetwork){resumeTests, exportTests, statusTests, leaseTests} {
 		for name, run := range tests {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -59,7 +62,7 @@ func (n *mockNetwork) addBlocks(count int) {
 	n.height += int64(count)
 }
 
-func (n *mockNetwork) attachProbe(directory, replica, flags string) *probe {
+func (n *network) attachProbe(directory, replica, flags string) *probe {
 	attached := n.startProbe()
 	n.attachValidator(directory, replica, attached.address, flags)
 	attached.waitForSigner()
@@ -75,12 +78,16 @@ func (n *mockNetwork) startSigning() {
 	require.Equal(n.t, 3, n.followChain(3))
 }
 
+func newVote(step cmtproto.SignedMsgType, height int64, round int32, block chain.BlockID) *cmtproto.Vote {
+	blockID := block.ToComet()
+	return &cmtproto.Vote{Type: step, Height: height, Round: round, BlockID: blockID.ToProto(), Timestamp: time.Now()}
+}
+
 // requestVote returns the signed vote, or nil.
 func (p *probe) requestVote(
 	step cmtproto.SignedMsgType, height int64, round int32, block chain.BlockID,
 ) *cmtproto.Vote {
-	blockID := block.ToComet()
-	vote := &cmtproto.Vote{Type: step, Height: height, Round: round, BlockID: blockID.ToProto(), Timestamp: time.Now()}
+	vote := newVote(step, height, round, block)
 	if p.SignVote(chainID, vote) != nil {
 		return nil
 	}

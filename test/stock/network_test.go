@@ -32,7 +32,11 @@ const (
 	chainID = "stock-1"
 	// extensionSize is above the 10 KiB that a v0.38 node reads of a response.
 	extensionSize = 20 << 10
-	// claimTimeout covers an election in which the node gets most blocks too late to precommit them.
+	// claimBlockCount is the manual's bound for a node that precommits every block.
+	claimBlockCount = 80
+	// maxSlowClaimBlockCount is for a node beside one with over two thirds, which gets many blocks after their commit.
+	maxSlowClaimBlockCount = 250
+	// claimTimeout is for a chain that stops before that.
 	claimTimeout = 5 * time.Minute
 )
 
@@ -200,12 +204,26 @@ func (n *network) getHeight() (height int64) {
 	return height
 }
 
-// waitForSignatures waits until each key has a precommit in the commit of a
+// waitForSignatures waits until each key has a tagged precommit in the commit of a
 // height that had not begun at the call. It reads them from the last node.
 func (n *network) waitForSignatures(description string, keys ...chain.PublicKey) {
 	n.t.Helper()
 	shell.WaitUntil(n.t, description, n.newSignatureCondition(keys))
 }
+
+// waitForClaim fails unless condition holds within the blocks of one election.
+func (n *network) waitForClaim(description string, condition func() bool) {
+	n.t.Helper()
+	firstHeight := n.getHeight()
+	shell.WaitWithTimeout(n.t, description, claimTimeout, func() bool {
+		isMet := condition()
+		require.LessOrEqual(n.t, n.getHeight(), firstHeight+maxSlowClaimBlockCount, description)
+		return isMet
+	})
+	n.t.Logf("%s after %d blocks", description, n.getHeight()-firstHeight)
+}
+
+func isElectionVote(timestamp time.Time) bool { return timestamp.Nanosecond() == 500_000_001 }
 
 func (n *network) newSignatureCondition(keys []chain.PublicKey) func() bool {
 	height, missing := n.getHeight()+3, slices.Clone(keys)
@@ -220,7 +238,7 @@ func (n *network) newSignatureCondition(keys []chain.PublicKey) func() bool {
 			}
 			for _, signature := range commit.Commit.Signatures {
 				missing = slices.DeleteFunc(missing, func(key chain.PublicKey) bool {
-					return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit &&
+					return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit && !isElectionVote(signature.Timestamp) &&
 						key.Address() == chain.Address(signature.ValidatorAddress)
 				})
 			}

@@ -19,7 +19,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
@@ -58,10 +57,10 @@ func (p *probe) requireNoNilPrevote(height int64) (isRefused bool) {
 	return errors.As(err, new(*privval.RemoteSignerError))
 }
 
-// requireFencedOnLiveChain watches for more than the blocks that a claim takes.
+// requireFencedOnLiveChain watches for twice the blocks that a claim takes.
 func (p *probe) requireFencedOnLiveChain() {
 	p.waitForSigner()
-	lastHeight := p.network.getHeight() + lease.ClaimLength + 2*lease.Length
+	lastHeight := p.network.getHeight() + 2*claimBlockCount
 	shell.WaitWithTimeout(p.network.t, "the copy has refused every vote", claimTimeout, func() bool {
 		height := p.network.getHeight()
 		return p.requireNoNilPrevote(height+1) && height >= lastHeight

@@ -7,11 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
@@ -23,7 +20,6 @@ var statusTests = map[string]func(*mockNetwork){
 	"ReplicaWithTheOnlyNodeIsNeeded":    replaceReplicaWithOnlyNode,
 	"StoppedKeyYieldsTheConnection":     yieldConnectionOfStoppedKey,
 	"RecoveryRetiresTheLostCluster":     retireRecoveredCluster,
-	"StandbyDoesNotPrevoteAgainstLock":  prevoteAgainstLock,
 	"RecordOfAnotherGenesisIsNotMerged": importRecordOfAnotherGenesis,
 }
 
@@ -96,15 +92,6 @@ func retireRecoveredCluster(n *mockNetwork) {
 	n.startReplicas(replicaNames...)
 	n.waitForReplicas("cluster")
 	n.requireRetired("cluster")
-}
-
-func prevoteAgainstLock(n *mockNetwork) {
-	n.startSigning()
-	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, chaintest.NewBlockID("X")))
-	standby := n.attachProbe("cluster", "b", "")
-	require.Nil(n.t, standby.requestVote(cmtproto.PrevoteType, 5, 1, chaintest.NewBlockID("Y")))
-	standby.waitForSigner()
-	require.NotNil(n.t, standby.requestVote(cmtproto.PrevoteType, 5, 1, chain.BlockID{}))
 }
 
 func importRecordOfAnotherGenesis(n *mockNetwork) {

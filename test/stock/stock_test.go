@@ -27,6 +27,7 @@ func TestStockNodes(t *testing.T) {
 	for _, version := range []string{"v0.37.18", "v0.38.27", "v0.40.1", "v1.0.1"} {
 		runNetwork("Failover/"+version, version, 5, runFailover)
 		runNetwork("VoteForLostBlock/"+version, version, 2, recordVoteForLostBlock)
+		runNetwork("PrecommitOfLostNode/"+version, version, 2, relayPrecommitOfLostNode)
 	}
 	runNetwork("MoveValidatorByTheManual", "v0.38.27", 2, moveValidatorByTheManual)
 	for name, test := range custodyTests {
@@ -105,7 +106,7 @@ func moveValidatorByTheManual(n *network) {
 	moved.kill()
 	n.Run(shell.ReadCodeBlocks(t, "stock-cometbft.md", "Moving from a key file")[0])
 	n.startNode(moved)
-	n.waitForSignatures("the signer signs", keys...)
+	n.waitForClaim("the signer signs", n.newSignatureCondition(keys))
 	require.NotEqual(t, keys[0], n.getFileKey(moved))
 
 	// Copies have new inodes, so every replica counts as restored.
@@ -114,8 +115,8 @@ func moveValidatorByTheManual(n *network) {
 	n.killReplicas("a", "b", "w")
 	n.Run("for replica in a b w; do rm -r cluster/$replica/data && cp -a backup/$replica/data cluster/$replica/; done")
 	n.startReplicas("a", "b", "w")
-	n.waitForSignatures("the restored cluster signs on the live chain", keys...)
-	n.Run("haltsafe signer status --home cluster/admin --wait " + claimTimeout.String())
+	n.waitForClaim("the restored cluster signs on the live chain", n.newSignatureCondition(keys))
+	n.Run("haltsafe signer status --home cluster/admin --wait 60s")
 
 	moved.kill()
 	n.Run(shell.ReadCodeBlocks(t, "stock-cometbft.md", "Moving back to a key file")[0])
@@ -135,7 +136,10 @@ func recoverLostCluster(n *network) {
 
 	n.killReplicas("a", "b", "w")
 	n.Run("rm -r cluster/a cluster/b cluster/w")
-	n.Run(recoverCommand)
+	n.waitForClaim("the recovery ends", func() bool {
+		n.Run(recoverCommand)
+		return true
+	})
 	n.waitForSignatures("the new cluster signs", keys...)
 	n.Run(recoverCommand)
 	n.waitForSignatures("a repeated command changes nothing", keys...)

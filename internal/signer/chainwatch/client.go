@@ -46,7 +46,8 @@ type client struct {
 	caller  *rpcclient.Client
 	chainID string
 	// host is empty for a Unix socket.
-	host string
+	host             string
+	closeConnections func()
 }
 
 type limitedTransport struct{ http.RoundTripper }
@@ -65,9 +66,10 @@ func newClient(address *url.URL, chainID string) (*client, error) {
 		return nil, err
 	}
 	httpClient.Timeout = rpcTimeout
+	closeConnections := (&http.Client{Transport: httpClient.Transport}).CloseIdleConnections
 	httpClient.Transport = limitedTransport{httpClient.Transport}
 	caller, err := rpcclient.NewWithHTTPClient(address.String(), httpClient)
-	return &client{caller, chainID, address.Hostname()}, err
+	return &client{caller, chainID, address.Hostname(), closeConnections}, err
 }
 
 func (c *client) call(ctx context.Context, method string, parameters map[string]any, result any) error {
@@ -97,8 +99,18 @@ func (c *client) getStatus(ctx context.Context) (syncInfo, error) {
 	return result.Sync, err
 }
 
-// getPeerAddress takes only the port from the node, whose listen address may be a wildcard or a public one.
-func (c *client) getPeerAddress(ctx context.Context) (string, error) {
+// FetchPeerAddress returns the host of rpcAddress with the port on which its node accepts peers. The node's own listen
+// address may be a wildcard or a public one.
+func FetchPeerAddress(ctx context.Context, rpcAddress string) (string, error) {
+	if rpcAddress == "" {
+		return "", errors.New("the node is attached without --rpc")
+	}
+	asked, err := newEndpoint(Source{Address: rpcAddress}, "")
+	if err != nil {
+		return "", err
+	}
+	c := asked.rpc
+	defer c.closeConnections()
 	var result struct {
 		Node struct {
 			ListenAddress string `json:"listen_addr"`

@@ -1,7 +1,6 @@
 package chainwatch
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,16 +10,13 @@ import (
 	"sync"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 )
 
 const (
 	// consensusStateTimeout is short because a node that waits for a signature holds the mutex that the method needs.
 	consensusStateTimeout = 2 * time.Second
-	// fingerprintSize is the length of the address prefix in a vote's text form.
-	fingerprintSize = 6
 	// The numbers of three steps of CometBFT's consensus.
 	roundStepNewRound  = 2
 	roundStepPrevote   = 4
@@ -50,6 +46,9 @@ type Report struct {
 	// EarlierShown, in one report of each replica, has the highest votes that any of its RPCs has shown since its start.
 	EarlierShown Positions `json:"earlier_shown,omitempty"`
 	Error        string    `json:"error,omitempty"`
+
+	// prevotes are those of every round, in their text form.
+	prevotes []string
 }
 
 // Positions has one position for each key.
@@ -114,6 +113,7 @@ func (w *Watcher) InspectSources(ctx context.Context) []Report {
 	w.reports = reports
 	w.inspectionTime = startTime
 	for _, report := range reports {
+		w.notePolka(report)
 		if report.DueVote.Compare(w.dueVote) > 0 {
 			w.dueVote = report.DueVote
 		}
@@ -146,9 +146,7 @@ func (c *client) fillReport(ctx context.Context, keys []chain.PublicKey, report 
 		return err
 	}
 	for _, key := range keys {
-		address := key.Address()
-		isOwn := func(entry cmttypes.CommitSig) bool { return bytes.Equal(entry.ValidatorAddress, address[:]) }
-		if slices.ContainsFunc(signed.Commit.Signatures, isOwn) {
+		if findPrecommit(signed.Commit, key).IsPresent {
 			report.Shown.raise(key, chain.Position{Height: report.Height, Round: signed.Commit.Round, Step: chain.StepPrecommit})
 		}
 	}
@@ -174,10 +172,11 @@ func (c *client) readRoundVotes(ctx context.Context, keys []chain.PublicKey, rep
 	keysByFingerprint := map[string]chain.PublicKey{}
 	for _, key := range keys {
 		address := key.Address()
-		keysByFingerprint[fmt.Sprintf("%X", address[:fingerprintSize])] = key
+		keysByFingerprint[fmt.Sprintf("%X", address[:lease.FingerprintSize])] = key
 	}
 	voteCount := 0
 	for _, round := range result.State.Rounds {
+		report.prevotes = append(report.prevotes, round.Prevotes...)
 		steps := map[chain.Step][]string{chain.StepPrevote: round.Prevotes, chain.StepPrecommit: round.Precommits}
 		for step, votes := range steps {
 			for _, vote := range votes {

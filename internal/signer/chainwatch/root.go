@@ -28,6 +28,7 @@ func (w *Watcher) SetTrustRoot(root TrustRoot) {
 	defer w.mutex.Unlock()
 	if root.Revision != w.root.Revision {
 		w.trusted = nil
+		clear(w.earlierPrecommits)
 		w.rootSaveTime = time.Time{}
 	}
 	w.root = root

@@ -169,10 +169,7 @@ func (s validatorSet) readCommit(commit *cmttypes.Commit, next *cmttypes.Header)
 	}
 	for index, entry := range commit.Signatures {
 		if key, isEd25519 := s[index].getPublicKey(); isEd25519 {
-			result.Precommits[key] = lease.Precommit{
-				IsPresent: entry.BlockIDFlag != cmttypes.BlockIDFlagAbsent, Timestamp: entry.Timestamp.UnixNano(),
-				IsNil: entry.BlockIDFlag == cmttypes.BlockIDFlagNil,
-			}
+			result.Precommits[key] = convertPrecommit(entry)
 		}
 	}
 	return result, nil

@@ -5,9 +5,9 @@ package chainwatch
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -57,14 +57,17 @@ type Watcher struct {
 	reports        []Report
 	inspectionTime time.Time
 	// dueVote and shown are the highest of any report, so they outlast a restart of the node.
-	dueVote chain.Position
-	shown   Positions
+	dueVote           chain.Position
+	shown             Positions
+	polka             lease.Polka
+	earlierPrecommits earlierPrecommits
 }
 
 // NewWatcher returns a watcher without sources.
 func NewWatcher(config Config) *Watcher {
 	return &Watcher{
 		config: config, verifier: newVerifier(), endpoints: map[Source]*endpoint{}, shown: Positions{},
+		earlierPrecommits: earlierPrecommits{},
 	}
 }
 
@@ -93,6 +96,9 @@ func (w *Watcher) SetSources(ctx context.Context, tasks *sync.WaitGroup, sources
 		added.stop = stop
 		w.endpoints[source] = added
 		tasks.Go(func() { added.run(endpointCtx, w) })
+		if !source.IsReference {
+			tasks.Go(func() { added.searchSkippedHeights(endpointCtx, w) })
+		}
 	}
 }
 
@@ -171,17 +177,6 @@ func (w *Watcher) IsVoteOverdue(key chain.PublicKey) bool {
 		w.dueVote.Compare(w.shown[key]) > 0
 }
 
-// FetchPeerAddress returns the host of the RPC at address with the port on which its node accepts peers.
-func (w *Watcher) FetchPeerAddress(ctx context.Context, address string) (string, error) {
-	w.mutex.Lock()
-	asked := w.endpoints[Source{Address: address}]
-	w.mutex.Unlock()
-	if asked == nil {
-		return "", errors.New("the node is attached without --rpc")
-	}
-	return asked.rpc.getPeerAddress(ctx)
-}
-
 func (w *Watcher) findEndpoint(address string) *endpoint {
 	if own := w.endpoints[Source{Address: address}]; own != nil {
 		return own
@@ -248,6 +243,7 @@ func (w *Watcher) publishObservation(observation *lease.Observation) (awaitsHalt
 	}
 	if observation != nil {
 		observation.Time = w.config.Now().UnixNano()
+		observation.Polka, observation.EarlierPrecommits = w.polka, maps.Clone(w.earlierPrecommits)
 		observation.IsHalted = time.Since(w.advanceTime) >= haltTimeout
 		observation.AreNodesBehind = observation.IsHalted && w.areNodesBehind()
 	}

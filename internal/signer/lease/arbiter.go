@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"maps"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -16,11 +15,8 @@ const (
 	NilTakeoverDelay = 3 * time.Second
 )
 
-// maxNodeLockCount is far above the number of nodes of one key.
-const maxNodeLockCount = 256
-
-// Promotion makes Node the active one, because it had the block at Position where the active node voted nil.
-type Promotion struct {
+// NodeRequest names a request of one node.
+type NodeRequest struct {
 	Node     uint64         `json:"node,string"`
 	Position chain.Position `json:"position"`
 }
@@ -31,36 +27,19 @@ type Arbiter struct {
 	activeNode uint64
 	// activeTime is when the active node's last vote was accepted.
 	activeTime time.Duration
-	promotion  Promotion
-	// laggingNode asked for nil at laggingHeight, where the key voted for a block.
-	laggingNode   uint64
-	laggingHeight int64
-	// nodeLocks has the position of each node's last request to precommit a block.
-	nodeLocks map[uint64]chain.Position
+	promotion  NodeRequest
+	// laggingNode asked for nil where the key voted for a block.
+	laggingNode NodeRequest
+	lastNilVote chain.Position
 }
 
-// NoteRequest takes every request of node, whatever its outcome.
-func (a *Arbiter) NoteRequest(node uint64, message chain.Message) {
-	if message.Step != chain.StepPrecommit || message.Block.IsNil() {
+// NoteAccepted makes node the active one, unless it got the block of message late: its next vote may be nil.
+func (a *Arbiter) NoteAccepted(now time.Duration, node uint64, message chain.Message) {
+	if message.Block.IsNil() {
+		a.lastNilVote = message.Position
+	} else if node == a.laggingNode.Node && message.Height == a.laggingNode.Position.Height {
 		return
 	}
-	if a.nodeLocks == nil {
-		a.nodeLocks = map[uint64]chain.Position{}
-	}
-	maps.DeleteFunc(a.nodeLocks, func(_ uint64, lock chain.Position) bool { return lock.Height < message.Height })
-	if len(a.nodeLocks) < maxNodeLockCount {
-		a.nodeLocks[node] = message.Position
-	}
-}
-
-// HasNodeLocked reports whether node is known to have locked a block at height, in round or later.
-func (a *Arbiter) HasNodeLocked(node uint64, height int64, round int32) bool {
-	lock := a.nodeLocks[node]
-	return lock.Height == height && lock.Round >= round
-}
-
-// NoteAccepted makes node the active one.
-func (a *Arbiter) NoteAccepted(now time.Duration, node uint64) {
 	a.activeNode = node
 	a.activeTime = now
 }
@@ -72,27 +51,40 @@ func (a *Arbiter) NoteSplit(first, second uint64) { a.activeNode = min(first, se
 func (a *Arbiter) NoteRepeat(node uint64, requested, held chain.Message) {
 	switch {
 	case requested.Block.IsNil() && !held.Block.IsNil():
-		a.laggingNode = node
-		a.laggingHeight = held.Height
+		a.noteLaggingNode(NodeRequest{node, held.Position})
 	case !requested.Block.IsNil() && held.Block.IsNil():
-		a.promoteNode(Promotion{node, held.Position})
+		a.promoteNode(NodeRequest{node, held.Position})
 	}
 }
 
-func (a *Arbiter) promoteNode(promotion Promotion) {
+func (a *Arbiter) noteLaggingNode(request NodeRequest) {
+	if request.Position.Compare(a.laggingNode.Position) > 0 {
+		a.laggingNode = request
+	}
+}
+
+func (a *Arbiter) promoteNode(promotion NodeRequest) {
 	if promotion.Position.Compare(a.promotion.Position) > 0 {
 		a.promotion = promotion
 		a.activeNode = promotion.Node
 	}
 }
 
+// hasLagged reports whether another node may have the block at height, even though node has become the active one.
+func (a *Arbiter) hasLagged(node uint64, height int64) bool {
+	lag := a.laggingNode
+	return node == lag.Node && height <= lag.Position.Height+Length && lag.Position.Compare(a.lastNilVote) > 0
+}
+
 // GetTakeoverTime returns the time from which the request of node may be accepted.
 func (a *Arbiter) GetTakeoverTime(node uint64, message chain.Message, arrival time.Duration) time.Duration {
 	delay := VoteTakeoverDelay
 	switch {
+	case message.Block.IsNil() && a.hasLagged(node, message.Height):
+		delay = NilTakeoverDelay
 	case a.activeNode == 0 || a.activeNode == node:
 		return arrival
-	case message.Block.IsNil() || node == a.laggingNode && message.Height == a.laggingHeight:
+	case message.Block.IsNil():
 		delay = NilTakeoverDelay
 	case message.Step == chain.StepProposal:
 		delay = proposalTakeoverDelay

@@ -3,11 +3,15 @@ package lease_test
 import (
 	"math/bits"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
 // getEarlierClaimKinds returns the precommits that a copy on release 2c8fdea may sign at height without a lease.
@@ -55,4 +59,44 @@ func TestNoDoubleVoteBesideEarlierRelease(t *testing.T) {
 			}
 		}
 	})
+}
+
+// runEarlierRelease makes the lease messages of the replica at index those of release 2c8fdea, with stop.
+func (n *network) runEarlierRelease(index int, stop lease.Stop) {
+	n.IsHeld = func(_, _ *signertest.Process) bool {
+		for _, envelope := range n.InFlight {
+			if control := envelope.Frame.Control; control != nil && envelope.From.Index == index {
+				for leaseIndex := range control.Leases {
+					control.Leases[leaseIndex].KnowsElections = false
+					control.Leases[leaseIndex].Terms.Stop = stop
+				}
+			}
+		}
+		return false
+	}
+	n.Advance(6 * time.Second)
+}
+
+func TestElectionWaitsForUpgradeOfReplicaWithNode(t *testing.T) {
+	for index, awaitsUpgrade := range map[int]bool{1: true, witnessIndex: false} {
+		n := newNetwork(t, smallPower)
+		cluster := n.startImported("main")
+		cluster.Replicas[0].SetAttachedReplicas(map[protocol.KeyID][3]bool{testKey.ID(): {true, true}})
+		n.runEarlierRelease(index, lease.Stop{})
+		n.followChain(20, cluster)
+		require.Equal(t, awaitsUpgrade, len(n.signed) == 0)
+		require.Equal(t, awaitsUpgrade, strings.Contains(n.getStatus(cluster).Fence.Remedy, "upgraded"))
+		n.IsHeld = nil
+		require.Less(t, n.followChain(maxClaimLength, cluster), maxClaimLength)
+	}
+}
+
+func TestEarlierReleaseCannotStopKeyForElectionVote(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	cluster := n.startImported("main")
+	n.followChain(20, cluster)
+	n.runEarlierRelease(1, lease.Stop{Height: n.getStatus(cluster).Lease.View.PresentHeight})
+	require.False(t, n.getStatus(cluster).Lease.Stop.IsActive())
+	n.runEarlierRelease(1, lease.Stop{Height: n.height})
+	require.True(t, n.getStatus(cluster).Lease.Stop.IsActive())
 }

@@ -22,9 +22,10 @@ const (
 	// ClaimLength is about the number of blocks after which a key that has lost its tag has a lease again.
 	ClaimLength = Length + (electionVoteCount/2+2)*periodLength
 
-	// electionTimeOffset puts the timestamp after those of the other validators. Of two central timestamps CometBFT takes
-	// the earlier as the next block's time, which must not be before that of this block.
+	// electionTimeOffset is the least by which a vote's timestamp follows the time of the previous block.
 	electionTimeOffset = 30 * time.Second
+	// timingCommitCount is the number of commits from which a vote's timestamp is derived.
+	timingCommitCount = 5
 	// electionNanosecond is the fraction of a second that marks an election vote's timestamp.
 	electionNanosecond = 500_000_001
 	// minStallDuration is below the time that an operator needs for a resume.
@@ -35,7 +36,7 @@ const (
 // followed by zero values.
 type Election struct {
 	// Commits are the latest without a tagged precommit. A node may be some blocks behind another's RPC.
-	Commits [4]ElectionCommit `json:"commits,omitzero"`
+	Commits [timingCommitCount + 3]ElectionCommit `json:"commits,omitzero"`
 	// Votes are the latest with an election vote. Some pairs may have two.
 	Votes [electionVoteCount + 4]ElectionCommit `json:"votes,omitzero"`
 	// StalledHeight is the last block at which the chain has stayed unusually long.
@@ -74,12 +75,27 @@ func selectCommits(commits []ElectionCommit, lastHeight int64) []ElectionCommit 
 	return commits
 }
 
-func isElectionVote(precommit Precommit) bool {
-	return precommit.IsPresent && precommit.Timestamp%int64(time.Second) == electionNanosecond
+// IsElectionVote reports whether the precommit has the timestamp of an election, and so no tag.
+func (p Precommit) IsElectionVote() bool {
+	return p.IsPresent && p.Timestamp%int64(time.Second) == electionNanosecond
 }
 
-func (c ElectionCommit) getVoteTimestamp() int64 {
-	return int64((time.Duration(c.NextBlockTime) + electionTimeOffset).Truncate(time.Second)) + electionNanosecond
+// getVoteTimestamp allows for a slow chain. It takes the shorter of two durations, because one may be a halt.
+func getVoteTimestamp(commits []ElectionCommit) int64 {
+	latest, middle, earliest := commits[0].NextBlockTime, commits[2].NextBlockTime, commits[4].NextBlockTime
+	timestamp := time.Duration(latest+2*min(latest-middle, middle-earliest)) + electionTimeOffset
+	return int64(timestamp.Truncate(time.Second)) + electionNanosecond
+}
+
+// awaitsUpgrade reports whether a replica on release 2c8fdea may read the chain. It would take an election vote for
+// another signer's precommit, and stop the key.
+func (h *Holder) awaitsUpgrade() bool {
+	for index, message := range h.listReplicas {
+		if !message.KnowsElections && h.replica.HasNodes[index] {
+			return true
+		}
+	}
+	return false
 }
 
 // getPair returns the index of the pair that has height, which is no claim height, and 0 or 1 for its part in it.
@@ -157,12 +173,19 @@ func isNilIndex(index int64) bool { return index%2 == 0 && bits.OnesCount64(uint
 func (t Terms) decideClaim(epoch Epoch, message chain.Message) (chain.Message, bool) {
 	height, election := message.Height, t.Election
 	commits, votes := selectCommits(election.Commits[:], height-2), selectCommits(election.Votes[:], height-2)
-	if message.Step != chain.StepPrecommit || len(commits) == 0 || commits[0].Height != height-2 || height <= Length+1 ||
+	if message.Step != chain.StepPrecommit || height <= Length+1 || len(commits) < timingCommitCount ||
+		commits[timingCommitCount-1].Height != height-1-timingCommitCount ||
 		!t.Absent.Contains(height-Length-1) || !t.Absent.Contains(height-2) {
 		return message, false
 	}
 	// An operator may have resumed another copy during the stall, which only the commits after it can show.
 	if height <= election.StalledHeight+2 {
+		return message, false
+	}
+	// A timestamp before the node's may precede the block's time. As the median, it would make the next block invalid.
+	// This also refuses a copy that has not seen a long stall, because it was stopped or behind.
+	timestamp := getVoteTimestamp(commits)
+	if message.Block.Time > timestamp {
 		return message, false
 	}
 	isExpectedKind := t.allowsKind(votes, height, message.Block.IsNil())
@@ -171,7 +194,7 @@ func (t Terms) decideClaim(epoch Epoch, message chain.Message) (chain.Message, b
 		isIncumbent := t.TaggedHeight > 0 && height <= t.TaggedHeight+incumbencyLength
 		return epoch.stampMessage(message), isExpectedKind && (isIncumbent || voteCount >= electionVoteCount)
 	}
-	message.Block.Time = commits[0].getVoteTimestamp()
+	message.Block.Time = timestamp
 	return message, isExpectedKind && isCandidate && (epoch.isVotingHeight(height) || !hasRecentVote(votes, height))
 }
 

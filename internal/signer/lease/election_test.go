@@ -25,7 +25,7 @@ func TestOneOfSeveralCopiesWinsTheElection(t *testing.T) {
 		firstHeight := n.height
 		hasLease := func(cluster *signertest.Cluster) bool { return n.getStatus(cluster).Lease.IsCurrent }
 		for !slices.ContainsFunc(copies, hasLease) {
-			require.Less(t, n.height-firstHeight, int64(5*lease.ClaimLength))
+			require.Less(t, n.height-firstHeight, int64(350))
 			for _, cluster := range copies {
 				block := polkaBlock
 				if random.IntN(10) == 0 {
@@ -77,4 +77,34 @@ func TestEitherNodeCastsElectionVoteAtOnce(t *testing.T) {
 		n.commitSigned()
 	}
 	require.Greater(t, len(n.signed), 10)
+}
+
+func TestElectionVoteFollowsItsBlockOnSlowChain(t *testing.T) {
+	for _, intervals := range [][]time.Duration{{time.Minute}, {time.Second, time.Second, 40 * time.Second}} {
+		n := newNetwork(t, smallPower)
+		cluster := n.NewCluster("main", 1, false, testKey)
+		for n.voteAt(cluster.Replicas[0], n.height+1, polkaBlock) != bothSigned {
+			require.Less(t, n.height, int64(200), "intervals=%v", intervals)
+			for _, vote := range n.listPrecommits(n.height + 1) {
+				require.GreaterOrEqual(t, vote.Block.Time, int64(n.Now), "the vote precedes block %d", vote.Height)
+			}
+			n.commitSigned()
+			n.Advance(intervals[int(n.height)%len(intervals)])
+		}
+	}
+}
+
+func TestCopyThatMissedTheStallDoesNotVoteBesideResume(t *testing.T) {
+	for blockCount := 15; blockCount < 25; blockCount++ {
+		n := newNetwork(t, smallPower)
+		n.followChain(blockCount)
+		resumed, other := n.startImported("resumed"), n.startImported("other")
+		n.Advance(35 * time.Second)
+		n.showChain(resumed.Replicas[0], n.height)
+		require.NoError(t, n.resumeKey(resumed, &lease.Halt{Height: n.height}))
+		require.Zero(t, n.followChain(1, resumed, other))
+		// A block has the time of the precommits for the one before it.
+		n.commits[blockCount-1].NextBlockTime = n.commits[blockCount-2].NextBlockTime
+		require.Zero(t, n.followChain(lease.Length, resumed, other))
+	}
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -25,11 +26,18 @@ type Message struct {
 	Terms  Terms `json:"terms,omitzero"`
 	View   View  `json:"view,omitzero"`
 	// Log is zero once the epoch holds a lease, so that a vote does not change the message.
-	Log       LogSummary `json:"log,omitzero"`
-	Promotion Promotion  `json:"promotion,omitzero"`
+	Log LogSummary `json:"log,omitzero"`
+	// Promotion makes a node the active one, because it had the block where the active node voted nil.
+	Promotion NodeRequest `json:"promotion,omitzero"`
 	// NodeVotes covers only the sender's own nodes.
 	NodeVotes   Halt  `json:"node_votes,omitzero"`
 	FreedHeight int64 `json:"freed_height,omitempty"`
+	// NodeLocks is for a peer that has restarted. The sender adds it, so that a vote does not change the message.
+	NodeLocks NodeLocks `json:"node_locks,omitzero"`
+	// LaggingNode has asked for nil where the key voted for a block.
+	LaggingNode NodeRequest `json:"lagging_node,omitzero"`
+	// KnowsElections is false for release 2c8fdea.
+	KnowsElections bool `json:"knows_elections,omitempty"`
 }
 
 // Replica is the state of the replica that a Holder belongs to.
@@ -59,6 +67,7 @@ type Replica struct {
 // the replica may have changed.
 type Holder struct {
 	Arbiter
+	lockEvidence
 
 	// seed is distinct for each process and key.
 	seed    chain.Hash
@@ -78,6 +87,8 @@ type Holder struct {
 	terms    Terms
 	view     View
 	baseline baseline
+	// electionHeights are those of the election votes in the last observation.
+	electionHeights []int64
 	// advanceTime is the Observation.Time at which the view has reached its height.
 	advanceTime int64
 	// heldHeight is that of the last request, if it was held.
@@ -135,8 +146,17 @@ func (h *Holder) HandleMessage(index int, message Message) {
 		// A replica that was cut off in an older epoch takes this one's precommits for another signer's.
 		h.terms.Stop = h.terms.Stop.merge(Stop{height, height})
 	}
+	if height := terms.Stop.Height; terms.Stop.IsActive() && !h.terms.Stop.IsActive() &&
+		slices.Contains(h.electionHeights, height) {
+		// A replica on release 2c8fdea has returned, and has read an election vote.
+		h.terms.Stop = h.terms.Stop.merge(Stop{height, height})
+	}
 	h.terms = h.terms.Merge(terms)
 	h.promoteNode(message.Promotion)
+	h.noteLaggingNode(message.LaggingNode)
+	for _, lock := range message.NodeLocks {
+		h.nodeLocks.add(lock)
+	}
 }
 
 // GetMessage returns what the peers must know.
@@ -147,7 +167,7 @@ func (h *Holder) GetMessage() Message {
 	message := Message{
 		Founder: Founder{h.replica.Incarnation, h.generation}, Charter: h.charter, HasMajority: h.replica.HasMajority,
 		Pledge: h.getPledge(), Terms: h.terms, View: h.view, Promotion: h.promotion, EpochNumber: h.replica.EpochNumber,
-		NodeVotes: h.nodeVotes, FreedHeight: h.freedHeight,
+		NodeVotes: h.nodeVotes, FreedHeight: h.freedHeight, LaggingNode: h.laggingNode, KnowsElections: true,
 	}
 	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
 		message.Log = h.replica.Log
@@ -240,8 +260,9 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 		return Decision{Verdict: VerdictSign, Message: h.getTagEpoch().stampMessage(message)}
 	}
 	claim, isAllowed := h.terms.decideClaim(h.getTagEpoch(), message)
-	if isAllowed && h.replica.ClaimFloor.allows(message.Height) {
-		return Decision{Verdict: VerdictSign, Message: claim, IsElectionVote: message.Height%periodLength != 0}
+	isElectionVote := message.Height%periodLength != 0
+	if isAllowed && h.replica.ClaimFloor.allows(message.Height) && (!isElectionVote || !h.awaitsUpgrade()) {
+		return Decision{Verdict: VerdictSign, Message: claim, IsElectionVote: isElectionVote}
 	}
 	verdict := VerdictHold
 	var cause string

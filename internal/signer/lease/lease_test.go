@@ -14,8 +14,8 @@ import (
 
 var nilBlock chain.BlockID
 
-// maxClaimLength adds two periods to the usual length, for claim heights that are reserved for nil.
-const maxClaimLength = lease.ClaimLength + 10
+// maxClaimLength is the manual's bound for a node that precommits every block.
+const maxClaimLength = 80
 
 func TestColdStartClaimsAfterAnElection(t *testing.T) {
 	for blockCount := 3; blockCount < 13; blockCount++ {
@@ -24,7 +24,9 @@ func TestColdStartClaimsAfterAnElection(t *testing.T) {
 		cluster = n.restartCluster(cluster, copyDisks(cluster), "")
 		n.followChain(1, cluster)
 		require.Contains(t, n.getStatus(cluster).Fence.Missing, "claims after 10 commits")
-		require.InDelta(t, lease.ClaimLength, 1+n.followChain(100, cluster), 10)
+		missedCount := 1 + n.followChain(100, cluster)
+		require.GreaterOrEqual(t, missedCount, 60)
+		require.LessOrEqual(t, missedCount, maxClaimLength)
 		require.Nil(t, n.getStatus(cluster).Fence)
 		require.Equal(t, "the key had no lease", n.getStatus(cluster).Missed[0].Reason)
 	}
@@ -72,7 +74,11 @@ func TestAnotherSignerStopsTheKeyUntilResume(t *testing.T) {
 	require.ErrorContains(t, n.resumeKey(cluster, &lease.Halt{Height: n.height}), "stop that signer")
 
 	require.NoError(t, n.resumeKey(cluster, nil))
-	require.Less(t, n.followChain(maxClaimLength, cluster), maxClaimLength-lease.Length)
+	// The key has been absent for long, so it votes at once. A lease needs 20 more votes, at two of five heights,
+	// and then a claim at the next fifth height.
+	n.followChain(4, cluster)
+	require.NotEmpty(t, n.signed)
+	require.InDelta(t, 56, n.followChain(65, cluster), 1)
 }
 
 func TestRolledBackSignerAndNodeSignNothingAgain(t *testing.T) {

@@ -41,6 +41,8 @@ type network struct {
 	// clockOffset is how far the nodes' clocks are ahead of the signers'.
 	clockOffset time.Duration
 	claimFloor  lease.ClaimFloor
+	// totalPower is zero if the validators are unknown.
+	totalPower int64
 	// nodeID is that of the node that sends the next requests.
 	nodeID uint64
 	// connections has those of the latest requests to each process, which can still get a reply.
@@ -49,6 +51,7 @@ type network struct {
 
 func newNetwork(t *testing.T, power int64) *network {
 	n := &network{World: signertest.NewWorld(t), t: t, power: power, signed: map[chain.Position][]chain.Message{}}
+	n.totalPower = 100
 	n.connections = map[*signertest.Process][]replication.ConnectionID{}
 	n.CheckSignature = func(message chain.Message) {
 		for _, earlier := range n.signed[message.Position] {
@@ -145,7 +148,7 @@ func (n *network) showChain(process *signertest.Process, height int64) {
 	}
 	process.ObserveChain(n.Now, testKey.ChainID, &lease.Observation{
 		Height: height, HasBlocks: height > 0, Commits: n.commits[max(0, height-1-lease.WindowSize):max(0, height-1)],
-		Powers: map[chain.PublicKey]int64{testKey.PublicKey: n.power}, TotalPower: 100, Time: int64(n.Now),
+		Powers: map[chain.PublicKey]int64{testKey.PublicKey: n.power}, TotalPower: n.totalPower, Time: int64(n.Now),
 	})
 	process.Step()
 }

@@ -21,7 +21,9 @@ func TestOnlyLockedNodePrevotesAgainstTheLock(t *testing.T) {
 		nodeID              uint64
 		requested, expected chain.BlockID
 	}{
-		"standby for another block":    {standbyID, otherBlock, nilBlock},
+		"standby for another block":    {standbyID, otherBlock, polkaBlock},
+		"standby for nil":              {standbyID, nilBlock, polkaBlock},
+		"primary for nil":              {primaryID, nilBlock, nilBlock},
 		"standby for the locked block": {standbyID, polkaBlock, polkaBlock},
 		"primary after a later polka":  {primaryID, otherBlock, otherBlock},
 	} {
@@ -35,6 +37,20 @@ func TestOnlyLockedNodePrevotesAgainstTheLock(t *testing.T) {
 		require.Len(t, n.signed[prevote], 1, name)
 		require.Equal(t, setup.expected.Hash, n.signed[prevote][0].Block.Hash, name)
 	}
+}
+
+func TestNodeLockSurvivesRestartsOfEachReplica(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Round: 2, Step: chain.StepPrevote}
+	n.nodeID = primaryID
+	require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock))
+	for index := range cluster.Replicas {
+		cluster.Restart(witnessIndex-index, nil, "")
+		n.Advance(time.Second)
+	}
+	n.sendVote(cluster.Replicas[0], prevote, otherBlock)
+	n.Advance(2 * lease.NilTakeoverDelay)
+	require.Equal(t, otherBlock.Hash, n.signed[prevote][0].Block.Hash)
 }
 
 func TestSplitSlotWithoutWitnessBlocksNoNode(t *testing.T) {
@@ -58,9 +74,19 @@ func TestNodeThatAskedForNilTakesOverBlockVotesInTime(t *testing.T) {
 		return chain.Message{Position: chain.Position{Height: height, Step: chain.StepPrevote}, Block: block}
 	}
 	var arbiter lease.Arbiter
-	arbiter.NoteAccepted(0, primaryID)
+	arbiter.NoteAccepted(0, primaryID, newPrevote(5, polkaBlock))
 	arbiter.NoteRepeat(standbyID, newPrevote(5, nilBlock), newPrevote(5, polkaBlock))
-	require.Equal(t, lease.VoteTakeoverDelay, arbiter.GetTakeoverTime(standbyID, newPrevote(6, polkaBlock), 0))
+	for height := int64(5); height <= 6; height++ {
+		require.Zero(t, arbiter.GetTakeoverTime(primaryID, newPrevote(height, polkaBlock), 0))
+		require.Equal(t, 3*time.Second, arbiter.GetTakeoverTime(standbyID, newPrevote(height, nilBlock), 0))
+		require.Equal(t, 150*time.Millisecond, arbiter.GetTakeoverTime(standbyID, newPrevote(height, polkaBlock), 0))
+		arbiter.NoteAccepted(0, standbyID, newPrevote(height, polkaBlock))
+	}
+	require.Equal(t, 3*time.Second, arbiter.GetTakeoverTime(standbyID, newPrevote(7, nilBlock), 0))
+	require.Zero(t, arbiter.GetTakeoverTime(standbyID, newPrevote(7, polkaBlock), 0))
+	require.Zero(t, arbiter.GetTakeoverTime(standbyID, newPrevote(16, nilBlock), 0))
+	arbiter.NoteAccepted(0, standbyID, newPrevote(7, nilBlock))
+	require.Zero(t, arbiter.GetTakeoverTime(standbyID, newPrevote(8, nilBlock), 0), "no other node has asked for 3 s")
 }
 
 func TestOwnPrecommitsFromBeforeRestartDoNotStopTheKey(t *testing.T) {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -14,6 +15,10 @@ type Observation struct {
 	// Commits are the latest, in ascending order. Each matches the LastCommitHash of the verified header after it:
 	// any other commit of its height may omit a key that signed.
 	Commits []Commit
+	// EarlierPrecommits are from heights that Commits has skipped. They are not verified, so they can only stop a key.
+	EarlierPrecommits map[chain.PublicKey]EarlierPrecommit
+	// Polka is the latest that an attached node has shown during a halt.
+	Polka Polka
 	// Powers and TotalPower are those of Height+1. Before the first block they may be unknown, and are then empty.
 	Powers     map[chain.PublicKey]int64
 	TotalPower int64
@@ -42,6 +47,9 @@ type Precommit struct {
 	// Timestamp is in Unix nanoseconds.
 	Timestamp int64
 }
+
+// EarlierPrecommit is a key's entry in the commit of Height, and no election vote.
+type EarlierPrecommit struct{ Height, Timestamp int64 }
 
 // View is one key's summary of an Observation. The zero value means that no RPC responds.
 type View struct {
@@ -72,6 +80,8 @@ func (v View) GetStatedHeight() int64 {
 type baseline struct {
 	isSet        bool
 	height, time int64
+	// intactLogs are those from before the epoch's first vote.
+	intactLogs Logs
 }
 
 // ObserveChain applies the commits of observation, which is nil if no RPC responds.
@@ -88,10 +98,14 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 		IsValidator: observation.Powers[key] > 0 || observation.TotalPower == 0,
 		IsHalted:    observation.IsHalted, AreNodesBehind: observation.AreNodesBehind,
 	}
+	h.polka = observation.Polka
+	h.electionHeights = nil
 	for _, commit := range observation.Commits {
 		if precommit := commit.Precommits[key]; precommit.IsPresent {
 			h.view.PresentHeight = commit.Height
-			if !isElectionVote(precommit) {
+			if precommit.IsElectionVote() {
+				h.electionHeights = append(h.electionHeights, commit.Height)
+			} else {
 				h.view.LeaseHeight = commit.Height
 			}
 		}
@@ -102,6 +116,10 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	if !h.baseline.isSet {
 		lastHeight := max(observation.Height+2, h.findHighestMark().Height)
 		h.baseline = baseline{isSet: true, height: lastHeight, time: observation.Time}
+		h.baseline.intactLogs = h.selectLogs(func(log LogSummary) bool { return log.IsIntact })
+	}
+	if earlier := observation.EarlierPrecommits[key]; h.isOtherSigner(earlier.Height, earlier.Timestamp) {
+		h.terms = h.terms.Merge(Terms{Stop: Stop{Height: earlier.Height}})
 	}
 	// A node that is syncing, or far behind the key's votes, could not renew the lease in time.
 	signedHeight := h.replica.Log.HighWaterMark.Height
@@ -131,7 +149,7 @@ func (h *Holder) readCommit(key chain.PublicKey, commit Commit) Terms {
 		}
 		return terms
 	}
-	if !precommit.IsPresent || isElectionVote(precommit) {
+	if !precommit.IsPresent || precommit.IsElectionVote() {
 		terms.Absent = Range{height, height}
 		terms.Election.Commits[0] = ElectionCommit{height, commit.NextBlockTime, precommit.IsNil}
 		if precommit.IsPresent {
@@ -140,16 +158,47 @@ func (h *Holder) readCommit(key chain.PublicKey, commit Commit) Terms {
 		return terms
 	}
 	switch {
-	case h.getTagEpoch().getTagDistance(precommit.Timestamp) == 0:
+	case h.isOwnPrecommit(height, precommit.Timestamp):
 		terms.TaggedHeight = height
 		if height > terms.Stop.Height {
 			// The block that holds the commit is decided, and another copy may have cast an election vote for it.
 			terms.Held = Range{height + 2, height + Length}
 		}
-	case height > terms.Stop.ClearedHeight && h.isNewerThanEpoch(height, precommit.Timestamp):
+	case h.isOtherSigner(height, precommit.Timestamp):
 		terms.Stop.Height = height
 	}
 	return terms
+}
+
+// isOwnPrecommit ignores a tag that the epoch cannot have used yet, which another signer's timestamp has by chance.
+func (h *Holder) isOwnPrecommit(height, timestamp int64) bool {
+	if h.getTagEpoch().getTagDistance(timestamp) != 0 {
+		return false
+	}
+	return h.terms.TaggedHeight > 0 || h.terms.InheritedTag != 0 || h.terms.Held.Contains(height) ||
+		h.replica.Log.hasTag(timestamp) ||
+		h.countReplicas(func(message Message) bool { return message.Log.hasTag(timestamp) }) > 0
+}
+
+// hasTag reports whether a recent vote has the tag of timestamp.
+func (l LogSummary) hasTag(timestamp int64) bool {
+	return slices.ContainsFunc(l.Votes[:], func(vote Vote) bool {
+		return vote.Height > 0 && (vote.Block.Time-timestamp)%tagCount == 0
+	})
+}
+
+// isOtherSigner reports whether a precommit, which is no election vote, must stop the key.
+func (h *Holder) isOtherSigner(height, timestamp int64) bool {
+	return height > h.terms.Stop.ClearedHeight && h.getTagEpoch().getTagDistance(timestamp) != 0 &&
+		(h.isNewerThanEpoch(height, timestamp) || h.isMissingFromLogs(height, timestamp))
+}
+
+// isMissingFromLogs reports whether the key has signed elsewhere while the cluster was down, as after a recovery.
+// Intact logs of a majority have every vote of the cluster, unless they were rolled back. Its own last tag shows that.
+func (h *Holder) isMissingFromLogs(height, timestamp int64) bool {
+	logs := h.baseline.intactLogs
+	return logs.isMajority() && height > logs.findHighestMark().Height &&
+		!slices.ContainsFunc(logs.Summaries, func(log LogSummary) bool { return log.hasTag(timestamp) })
 }
 
 // isNewerThanEpoch tells another signer's precommit from one of this cluster's earlier epochs. The height alone does

@@ -126,10 +126,14 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 				" --trust-rpc`, and restart all replicas",
 		}
 	}
+	condition := fmt.Sprintf("unless the node's clock is %v ahead of the chain's", electionTimeOffset)
+	if h.awaitsUpgrade() {
+		condition = "once every replica with a node is upgraded"
+	}
 	return &Fence{
 		Missing: fmt.Sprintf("a lease, which the key claims after %d commits without it", Length),
-		Remedy: fmt.Sprintf("That takes up to about %d blocks. If the chain stays at block %d, %s",
-			ClaimLength, height, confirmHalt),
+		Remedy: fmt.Sprintf("That takes up to about %d blocks, %s. If the chain stays at block %d, %s",
+			ClaimLength, condition, height, confirmHalt),
 		Command: resumeAtHeight,
 	}
 }

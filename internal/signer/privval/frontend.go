@@ -24,6 +24,8 @@ type Backend interface {
 	// GetKeyStatus returns nil for an unknown key.
 	GetKeyStatus(key protocol.KeyID) *protocol.KeyStatus
 	GetTrustRoot(chainID string) chainwatch.TrustRoot
+	// ListRPCAddresses returns those of the key's nodes, on every replica.
+	ListRPCAddresses(key protocol.KeyID) []string
 	chainwatch.Observer
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/p2p/conn"
 	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/dial"
@@ -42,7 +43,9 @@ type link struct {
 	stop       context.CancelFunc
 	// redeliveryHeight is that of the last refused vote, until the first attempt to send it.
 	redeliveryHeight atomic.Int64
-	yieldTime        time.Time
+	// lastPrecommit is the node's last request to precommit a block.
+	lastPrecommit atomic.Pointer[privvalproto.SignVoteRequest]
+	yieldTime     time.Time
 
 	mutex       sync.Mutex
 	isConnected bool
@@ -58,6 +61,7 @@ func startLink(
 	}
 	ctx, started.stop = context.WithCancel(ctx)
 	tasks.Go(func() { started.run(ctx) })
+	tasks.Go(func() { started.relayPrecommits(ctx) })
 	return started
 }
 
@@ -161,6 +165,10 @@ func (l *link) serveConnection(ctx context.Context) error {
 		case request := <-requests:
 			l.setStatus(true, "")
 			l.requester.connect()
+			if vote := request.GetSignVoteRequest().GetVote(); vote.GetType() == cmtproto.PrecommitType &&
+				len(vote.BlockID.Hash) > 0 {
+				l.lastPrecommit.Store(request.GetSignVoteRequest())
+			}
 			response, isVoteRefused := handleRequest(ctx, l.requester, l.logger, request)
 			if isVoteRefused && len(refusals) < cap(refusals) {
 				l.redeliveryHeight.Store(request.GetSignVoteRequest().GetVote().GetHeight())

@@ -121,6 +121,8 @@ func (b *testBackend) ObserveHalt(chainID string, height int64, shown map[chain.
 
 func (*testBackend) ObserveNodeVotes(string, map[chain.PublicKey]lease.Halt) {}
 
+func (*testBackend) ListRPCAddresses(protocol.KeyID) []string { return nil }
+
 func (*testBackend) GetTrustRoot(string) chainwatch.TrustRoot { return chainwatch.TrustRoot{} }
 
 func (*testBackend) SaveProgress(string, *chainwatch.TrustRoot) {}

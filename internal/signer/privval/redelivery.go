@@ -4,18 +4,23 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/dial"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 )
 
 const (
 	// redeliveryInterval is also the time after a refusal in which a live chain leaves the height.
 	redeliveryInterval = 2 * time.Second
 	redeliveryTimeout  = 10 * time.Second
+	relayInterval      = 5 * time.Second
 	// maxRefusedVotes covers two rounds.
 	maxRefusedVotes = 4
 )
@@ -55,13 +60,7 @@ func (l *link) repeatRequests(
 	var votes []cmtproto.Vote
 	for _, request := range requests {
 		if vote, err := signVote(ctx, repeater, request); err == nil {
-			vote.Extension = request.Vote.Extension
-			votes = append(votes, vote)
-			// The request does not say whether extensions are enabled, and a peer's vote must have the matching form.
-			if len(vote.Extension) == 0 && vote.ExtensionSignature != nil {
-				vote.ExtensionSignature = nil
-				votes = append(votes, vote)
-			}
+			votes = append(votes, convertForPeer(vote, request.Vote.Extension)...)
 		} else if other, found := errors.AsType[*otherVoteError](err); found {
 			votes = append(votes, other.vote)
 		} else {
@@ -71,7 +70,7 @@ func (l *link) repeatRequests(
 	if len(votes) == 0 {
 		return unsigned
 	}
-	if err := l.sendVotes(ctx, votes); err != nil {
+	if err := l.sendVotes(ctx, l.attachment.RPCAddress, votes); err != nil {
 		// The status then asks for a restart of the node, which also makes it ask again.
 		l.logger.Warn("cannot send votes to a stock node's peer port", "height", votes[0].Height, "error", err)
 	} else if lastAnswer != nil {
@@ -80,8 +79,57 @@ func (l *link) repeatRequests(
 	return unsigned
 }
 
-func (l *link) sendVotes(ctx context.Context, votes []cmtproto.Vote) error {
-	address, err := l.requester.watcher.FetchPeerAddress(ctx, l.attachment.RPCAddress)
+// convertForPeer may return two forms: a request does not say whether extensions are enabled, and a peer's vote must
+// have the matching one.
+func convertForPeer(vote cmtproto.Vote, extension []byte) []cmtproto.Vote {
+	vote.Extension = extension
+	votes := []cmtproto.Vote{vote}
+	if len(extension) == 0 && vote.ExtensionSignature != nil {
+		vote.ExtensionSignature = nil
+		votes = append(votes, vote)
+	}
+	return votes
+}
+
+// relayPrecommits sends the node's last precommit for a block to the key's nodes, while the chain is halted there. The
+// node may have failed before it sent the vote, and no other request has its extension.
+func (l *link) relayPrecommits(ctx context.Context) {
+	for platform.Sleep(ctx, relayInterval) {
+		request := l.lastPrecommit.Load()
+		if request == nil {
+			continue
+		}
+		position := chain.Position{Height: request.Vote.Height, Round: request.Vote.Round, Step: chain.StepPrecommit}
+		status := l.config.Backend.GetKeyStatus(l.attachment.Key.ID())
+		if status != nil && status.Lease.View.IsHalted && status.HighWaterMark == position &&
+			l.requester.isDecidingHeight(position.Height) {
+			l.relayVote(ctx, request)
+		}
+	}
+}
+
+func (l *link) relayVote(ctx context.Context, request *privvalproto.SignVoteRequest) {
+	ctx, cancel := context.WithTimeout(ctx, redeliveryTimeout)
+	defer cancel()
+	repeater := newRequester(l.config, l.attachment, l.requester.watcher)
+	vote, err := signVote(ctx, repeater, request)
+	repeater.disconnect()
+	if err != nil {
+		return
+	}
+	var sends sync.WaitGroup
+	for _, address := range l.config.Backend.ListRPCAddresses(l.attachment.Key.ID()) {
+		sends.Go(func() {
+			if err := l.sendVotes(ctx, address, convertForPeer(vote, request.Vote.Extension)); err != nil {
+				l.logger.Debug("cannot relay a precommit to a stock node's peer port", "height", vote.Height, "error", err)
+			}
+		})
+	}
+	sends.Wait()
+}
+
+func (l *link) sendVotes(ctx context.Context, rpcAddress string, votes []cmtproto.Vote) error {
+	address, err := chainwatch.FetchPeerAddress(ctx, rpcAddress)
 	if err != nil {
 		return err
 	}

@@ -61,13 +61,17 @@ func (r stockPolicy) admitRequest(request *request) bool {
 	return false
 }
 
-// applyLock returns the message to sign. Privval carries no polka, so only a node that has locked itself may prevote
-// against the key's lock. Any other gets a nil prevote, because a refusal would halt a chain that needs the vote.
+// applyLock returns the message to sign. A node that may not ignore the key's lock gets a prevote for the locked block.
+// A refusal would halt a chain that needs the vote, and up to v0.38 a polka for nil unlocks the other nodes.
 func (q *request) applyLock() chain.Message {
 	message, lock := q.Message, q.key.GetProtectionState().Lock
 	if q.Step == chain.StepPrevote && lock.Height == q.Height && lock.Block.Hash != q.Block.Hash &&
-		!q.key.holder.HasNodeLocked(q.StockNode, lock.Height, lock.Round) {
-		message.Block = chain.BlockID{Time: q.Block.Time}
+		!q.key.holder.MayIgnoreLock(q.StockNode, lock.Height, lock.Round, lock.Block.Hash) {
+		message.Block = lock.Block
+		if burn := q.key.GetProtectionState().FencedRounds; burn.LockUnknown && burn.Height == q.Height {
+			message.Block = chain.BlockID{}
+		}
+		message.Block.Time = q.Block.Time
 	}
 	return message
 }
@@ -93,11 +97,17 @@ func (r stockPolicy) isAbandoned(key *keyState, _ *safety.Entry, refusalCount in
 
 // getTakeoverTime returns the time from which a stock request may be accepted.
 func (q *request) getTakeoverTime() time.Duration {
-	return q.key.holder.GetTakeoverTime(q.StockNode, q.applyLock(), q.arrival)
+	message := q.Message
+	if q.applyLock() != message {
+		// The node lacks the lock, so it waits as one that lacks the block.
+		message.Block = chain.BlockID{}
+	}
+	return q.key.holder.GetTakeoverTime(q.StockNode, message, q.arrival)
 }
 
 func (r stockPolicy) noteAccepted(key *keyState, entry *safety.Entry) {
-	key.holder.NoteAccepted(r.now, entry.StockNode)
+	key.holder.NoteAccepted(r.now, entry.StockNode, entry.Message)
+	key.holder.NoteRequest(entry.StockNode, entry.Message)
 }
 
 func (stockPolicy) noteSplit(key *keyState, own, other *protocol.AcceptRequest) {

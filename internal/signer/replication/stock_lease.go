@@ -110,8 +110,11 @@ func (r *Replica) advanceLeases() {
 
 func (r *Replica) repeatLease(peer *peer, key *keyState) {
 	if key.Stock {
-		control := r.getControl(peer)
-		control.Leases = append(control.Leases, protocol.KeyLease{Key: key.id, Message: key.sentLease})
+		control, message := r.getControl(peer), key.sentLease
+		if key.holder != nil {
+			message.NodeLocks = key.holder.GetNodeLocks()
+		}
+		control.Leases = append(control.Leases, protocol.KeyLease{Key: key.id, Message: message})
 	}
 }
 
@@ -209,7 +212,7 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 		}
 	}
 	for _, key := range keys {
-		key.holder.SetBlocked(observation != nil && 3*fencedPower >= observation.TotalPower)
+		key.holder.SetBlocked(fencedPower > 0 && 3*fencedPower >= observation.TotalPower)
 		r.advanceLease(key)
 		awaitsHalt = awaitsHalt || key.holder.MayObserveHalt()
 	}

@@ -88,18 +88,24 @@ func TestStockNodeWithoutProposalsLosesToOneWithThem(t *testing.T) {
 	requireStockSigned(t, b, newNilPrevote(1, 2))
 	ask(a, newStockVote(1, chain.StepPrevote, 1))
 	world.Advance(time.Second)
-	for height := int64(2); height <= 3; height++ {
+	for height := int64(2); height <= 4; height++ {
 		timedOut := ask(b, newNilPrevote(height, 2))
 		world.Advance(lease.NilTakeoverDelay / 2)
 		requireStockSigned(t, a, newStockVote(height, chain.StepPrevote, 1))
 		requireTagged(t, newStockVote(height, chain.StepPrevote, 1), timedOut)
+		// At height 3 the first node is late. The second then takes that precommit, but does not become active.
+		delay, precommitNode := lease.VoteTakeoverDelay/2, uint64(1)
+		if height == 3 {
+			delay, precommitNode = 2*lease.VoteTakeoverDelay, 2
+		}
 		ask(b, newStockVote(height, chain.StepPrecommit, 2))
-		world.Advance(2 * lease.VoteTakeoverDelay)
-		requireStockSigned(t, a, newStockVote(height, chain.StepPrecommit, 1))
+		world.Advance(delay)
+		requireTagged(t, newStockVote(height, chain.StepPrecommit, precommitNode),
+			ask(a, newStockVote(height, chain.StepPrecommit, 1)))
 	}
-	alone := ask(b, newNilPrevote(4, 2))
+	alone := ask(b, newNilPrevote(5, 2))
 	world.Advance(lease.NilTakeoverDelay)
-	requireTagged(t, newNilPrevote(4, 2), alone)
+	requireTagged(t, newNilPrevote(5, 2), alone)
 }
 
 func TestRepeatedPrecommitHasItsOwnExtensionSigned(t *testing.T) {

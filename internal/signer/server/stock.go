@@ -47,6 +47,15 @@ func (b stockBackend) GetTrustRoot(chainID string) chainwatch.TrustRoot {
 	return b.server.home.GetRegistry().StockRoots[chainID]
 }
 
+func (b stockBackend) ListRPCAddresses(key protocol.KeyID) (addresses []string) {
+	for _, entry := range b.server.home.GetRegistry().Attachments {
+		if entry.Key == key && !entry.Removed && entry.RPCAddress != "" && !slices.Contains(addresses, entry.RPCAddress) {
+			addresses = append(addresses, entry.RPCAddress)
+		}
+	}
+	return addresses
+}
+
 func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	contents := b.server.home.GetRegistry()
 	change := contents.NewChange()
@@ -58,8 +67,12 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 		if !floor.IsPending || !isWatched[id] {
 			continue
 		}
-		if status := b.GetKeyStatus(id); status != nil && status.Lease.FirstLeaseEnd > 0 {
+		switch status := b.GetKeyStatus(id); {
+		case status == nil:
+		case status.Lease.FirstLeaseEnd > 0:
 			change.ClaimFloors[id] = lease.NewClaimFloor(status.Lease.FirstLeaseEnd)
+		case hasStalePendingFloor(b.server.configured, id, status):
+			change.ClaimFloors[id] = lease.NewClaimFloor(status.HighWaterMark.Height + lease.Length)
 		}
 	}
 	for id := range isWatched {
@@ -74,6 +87,14 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	if err := b.server.mergeUpdate(home.Update{Registry: change}); err != nil {
 		b.server.Logger.Error("cannot store what the chain has shown", "chain", chainID, "error", err)
 	}
+}
+
+// hasStalePendingFloor reports whether the key has signed beside an RPC under a release that ignored floors, and no
+// longer has its first lease. That release let no key with an RPC use a lease without an end, so it has claimed one.
+func hasStalePendingFloor(configured *registry.Registry, id protocol.KeyID, status *protocol.KeyStatus) bool {
+	isUnbounded := status.Lease.IsCurrent && status.Lease.Held == lease.Range{}
+	return configured.Version < registry.FormatVersion && configured.FindWatchedKeys()[id] &&
+		status.HighWaterMark.Height > 0 && status.Lease.IsEpochDurable && !isUnbounded
 }
 
 // hasStaleExport reports whether the key has returned and signed since an export in a registry of version 1 or 2. Such

@@ -92,6 +92,22 @@ func (c *Chain) SetPrevotes(keys ...chain.PublicKey) {
 	}
 }
 
+// SetPolka replaces the prevotes of the next height with one for block by each validator that signs every block.
+func (c *Chain) SetPolka(round int32, block chain.BlockID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.prevotes = nil
+	for _, member := range c.validators {
+		vote := cmttypes.Vote{
+			Type: 1, Height: c.getNextHeight(), Round: round, BlockID: block.ToComet(),
+			ValidatorAddress: member.PublicKey.Address(),
+		}
+		if member.PrivateKey != nil {
+			c.prevotes = append(c.prevotes, vote.String())
+		}
+	}
+}
+
 // PruneBelow deletes the blocks below height, as soon as the chain has reached it.
 func (c *Chain) PruneBelow(height int64) {
 	c.mutex.Lock()

@@ -1,0 +1,16 @@
+# A replica on 2c8fdea stopped the key for its peer's election vote
+
+**Found by:** a model that wrote none of the code, reading the election.
+
+**Symptom:** A stock key that lost its lease during a rolling upgrade was stopped as if another signer had it, and again
+after each resume.
+
+**Cause:** That release takes any precommit without its tag for that of another signer.
+
+**Fix:** No election vote is cast while such a replica runs and has a node with an RPC. It claims by its own rule
+meanwhile. A stop that it reports for a known election vote is cleared.
+
+**Test:** `signer/lease` `TestElectionWaitsForUpgradeOfReplicaWithNode`,
+`TestEarlierReleaseCannotStopKeyForElectionVote`.
+
+**Cost:** If that replica's node is down, the key waits until the replica is upgraded or stopped.

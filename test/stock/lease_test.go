@@ -1,0 +1,299 @@
+//go:build integration
+
+package stock
+
+import (
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+var leaseTests = map[string]func(*mockNetwork){
+	"LeaseEndsAfterTenHeights":           expireLease,
+	"RestartNeedsAbsenceAndElection":     claimAfterRestart,
+	"LastHolderNeedsElectionLater":       claimAfterLongAbsence,
+	"AbsenceBeforeJoiningDoesNotCount":   claimAfterJoining,
+	"AlteredCommitShowsNoAbsence":        hidePrecommits,
+	"NoElectionVoteBeforeNodeTime":       requestLateElectionVotes,
+	"NoElectionVoteAfterStall":           requestElectionVotesAfterStalls,
+	"StopSurvivesRestart":                restartStoppedKey,
+	"LostClusterStopsWhenItReturns":      func(n *mockNetwork) { returnAfterRecovery(n, 1) },
+	"LostClusterStopsAfterLongAbsence":   func(n *mockNetwork) { returnAfterRecovery(n, 200) },
+	"ReferenceRenewsNoExpiredLease":      func(n *mockNetwork) { haltBesideReference(n, 12, "true") },
+	"ReferenceResumesNoRestoredLogs":     func(n *mockNetwork) { haltBesideReference(n, 0, copyLogsScript) },
+	"ReferenceGrantsNoLeaseOfSuccessor":  haltBesideSuccessor,
+	"ResumeOnLostLogsNeedsEveryReplica":  resumeOnLostLogs,
+	"UpgradeEndsOnlyStalePendingFloor":   upgradeWithPendingFloor,
+	"StandbyDoesNotPrevoteAgainstLock":   prevoteAgainstLock,
+	"LaterPolkaEndsLockAfterMigration":   prevoteAfterLaterPolka,
+	"KeyWithoutRPCRefusesDistantHeights": requestDistantHeight,
+}
+
+const copyLogsScript = "mv cluster/$r/data $r.data; cp -a $r.data cluster/$r/data"
+
+func expireLease(n *mockNetwork) {
+	n.startSigning()
+	n.addBlocks(9)
+	require.NotNil(n.t, n.requestPrevote())
+	n.addBlocks(1)
+	require.Nil(n.t, n.requestPrevote())
+}
+
+// requireElection follows the chain until the key has a lease, which must begin two heights after 21 votes and a claim.
+func (n *mockNetwork) requireElection() {
+	voteCount := 0
+	for lastHeight, hasClaimed := n.height+maxClaimBlockCount, false; !hasClaimed; n.height++ {
+		require.Less(n.t, n.height, lastHeight, "the key has claimed no lease")
+		require.Nil(n.t, n.requestPrevote())
+		timestamp := n.node.requestVote(cmtproto.PrecommitType, n.height+1, 0, chain.BlockID{}).GetTimestamp()
+		if isElectionVote(timestamp) {
+			voteCount++
+		} else {
+			hasClaimed = !timestamp.IsZero()
+		}
+		if !timestamp.IsZero() {
+			require.Nil(n.t, n.node.requestVote(cmtproto.PrecommitType, n.height+1, 1, blockX), "a height has one kind")
+		}
+		n.chain.AddBlock(timestamp)
+	}
+	require.GreaterOrEqual(n.t, voteCount, 21)
+	n.addBlocks(1)
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, n.height, 0, chain.BlockID{}))
+	require.NotNil(n.t, n.requestPrevote())
+}
+
+func (n *mockNetwork) restartCluster(script string) {
+	n.restartReplicas("cluster", script)
+	n.node.waitForSigner()
+}
+
+// requireNoPrecommit asks for both kinds, with timestamps that are clockOffset ahead, at each of blockCount heights.
+func (n *mockNetwork) requireNoPrecommit(blockCount int, clockOffset time.Duration) {
+	n.t.Helper()
+	for range blockCount {
+		for _, block := range []chain.BlockID{{}, blockX} {
+			vote := newVote(cmtproto.PrecommitType, n.height+1, 0, block)
+			vote.Timestamp = vote.Timestamp.Add(clockOffset)
+			require.Error(n.t, n.node.SignVote(chainID, vote), "height %d", vote.Height)
+		}
+		n.addBlocks(1)
+	}
+}
+
+func claimAfterRestart(n *mockNetwork) {
+	n.startSigning()
+	require.Equal(n.t, 1, n.followChain(1))
+	n.restartCluster("true")
+	n.requireNoPrecommit(11, 0)
+	n.requireElection()
+}
+
+func claimAfterLongAbsence(n *mockNetwork) {
+	n.startSigning()
+	n.addBlocks(55)
+	n.requireElection()
+}
+
+// importBesideChain imports a key, and creates a chain with blockCount blocks that lack it.
+func (n *mockNetwork) importBesideChain(blockCount int) {
+	n.Run("$COMETBFT init --home node0")
+	n.createChain(n.importFileKey("cluster"), blockCount)
+}
+
+func claimAfterJoining(n *mockNetwork) {
+	n.importBesideChain(0)
+	other := rpctest.NewSigner(90)
+	n.chain = rpctest.NewChain(n.t, chainID, 1, other)
+	n.addBlocks(20)
+	n.chain.SetValidators(other, rpctest.NewValidator(n.key, 10))
+	n.addBlocks(1)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(nil))
+	n.requireNoPrecommit(11, 0)
+	require.Positive(n.t, n.followChain(20))
+}
+
+func hidePrecommits(n *mockNetwork) {
+	n.importBesideChain(0)
+	for ; n.height < 21; n.height++ {
+		n.chain.AddBlock(time.Now())
+	}
+	precommitPattern := regexp.MustCompile(`\{"block_id_flag":3[^}]*`)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(func(result string) string {
+		return precommitPattern.ReplaceAllString(result, `{"block_id_flag":1,"timestamp":"0001-01-01T00:00:00Z"`)
+	}))
+	n.waitForStatus("is not the one that block")
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrecommitType, 22, 0, blockX))
+}
+
+func requestLateElectionVotes(n *mockNetwork) {
+	n.importBesideChain(20)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.requireNoPrecommit(10, time.Hour)
+	require.Positive(n.t, n.followChain(20))
+}
+
+func requestElectionVotesAfterStalls(n *mockNetwork) {
+	n.importBesideChain(20)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.waitForInspections("--rpc", 1)
+	n.requireNoPrecommit(2, 0)
+	require.Positive(n.t, n.followChain(20))
+}
+
+// waitForInspections attaches the node with a new RPC as flag, and waits until that has been asked count times for the
+// votes of a halt.
+func (n *mockNetwork) waitForInspections(flag string, count int32) {
+	var inspectionCount atomic.Int32
+	n.attachValidator("cluster", "a", n.node.address, flag+" "+n.chain.StartServer(func(result string) string {
+		if strings.Contains(result, "round_state") {
+			inspectionCount.Add(1)
+		}
+		return result
+	}))
+	shell.WaitUntil(n.t, "the replica has inspected the halt", func() bool { return inspectionCount.Load() >= count })
+	n.node.waitForSigner()
+}
+
+func restartStoppedKey(n *mockNetwork) {
+	n.startSigning()
+	n.chain.AddBlock(time.Now())
+	n.height++
+	n.addBlocks(1)
+	n.waitForStatus("another signer has used this key")
+	require.Nil(n.t, n.requestPrevote(), "the stop ends the lease")
+	n.addBlocks(30)
+	n.chain.PruneBelow(20)
+	n.restartCluster("true")
+	n.requireNoPrecommit(10, 0)
+	require.ErrorContains(n.t, n.resumeKeys("cluster", "--height", n.height), "stop that signer")
+}
+
+// signElsewhere stops the cluster for blocks with the key's precommit at timestamp, and absentCount without.
+func (n *mockNetwork) signElsewhere(timestamp time.Time, absentCount int) {
+	n.killReplicas(replicaNames...)
+	for range 30 {
+		n.chain.AddBlock(timestamp)
+		n.height++
+	}
+	n.addBlocks(absentCount)
+	n.startReplicas(replicaNames...)
+	n.node.waitForSigner()
+}
+
+func returnAfterRecovery(n *mockNetwork, absentCount int) {
+	n.startSigning()
+	n.signElsewhere(time.Now(), absentCount)
+	n.waitForStatus("another signer has used this key")
+	n.requireNoPrecommit(20, 0)
+}
+
+// haltBesideReference waits for twice the inspections that a grant needs.
+func haltBesideReference(n *mockNetwork, absentCount int, restartScript string) {
+	n.startSigning()
+	n.addBlocks(absentCount)
+	n.restartCluster(restartScript)
+	n.waitForInspections("--reference-rpc", 4)
+	require.Nil(n.t, n.requestPrevote())
+}
+
+// haltBesideSuccessor has a migration's target, which keeps the tag, miss the last commit. No RPC shows its vote.
+func haltBesideSuccessor(n *mockNetwork) {
+	n.startSigning()
+	n.signElsewhere(n.requestPrevote().Timestamp, 1)
+	n.waitForInspections("--reference-rpc", 4)
+	require.Nil(n.t, n.requestPrevote())
+}
+
+func resumeOnLostLogs(n *mockNetwork) {
+	n.startSigning()
+	n.loseLogs()
+	n.killReplicas("b")
+	shell.WaitUntil(n.t, "the resume asks for the replica", func() bool {
+		err := n.resumeKeys("cluster", "--height", n.height)
+		require.Error(n.t, err)
+		return strings.Contains(err.Error(), "absent replica")
+	})
+	n.startReplicas("b")
+	n.resumeAtHeight("cluster")
+	blockID := blockX.ToComet()
+	proposal := cmtproto.Proposal{
+		Type: cmtproto.ProposalType, Height: n.height + 1, PolRound: -1, BlockID: blockID.ToProto(), Timestamp: time.Now(),
+	}
+	n.node.waitForSigner()
+	require.Error(n.t, n.node.SignProposal(chainID, &proposal), "no RPC shows a proposal")
+	require.NotNil(n.t, n.requestPrevote())
+}
+
+func upgradeWithPendingFloor(n *mockNetwork) {
+	n.startSigning()
+	editRegistries := func(filter string) {
+		n.restartCluster(`rm -f cluster/$r/config/relayed.json; for f in cluster/{$r,admin}/config/registry.json; do ` +
+			`jq '` + filter + `' $f > edited; cat edited > $f; done`)
+	}
+	editRegistries(`.claim_floors[] = {pending: true}`)
+	n.waitForStatus("may still hold one without an end")
+	n.requireNoPrecommit(20, 0)
+	editRegistries(`.version = 2`)
+	n.waitForRegistry(`"height": 16`)
+	n.requireClaim()
+}
+
+func (n *mockNetwork) lockBlock() {
+	n.startSigning()
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
+}
+
+// requireLockedPrevote asks for a prevote for block, and expects the slot to get the locked one.
+func (p *probe) requireLockedPrevote(round int32, block chain.BlockID) {
+	p.network.t.Helper()
+	require.Nil(p.network.t, p.requestVote(cmtproto.PrevoteType, 5, round, block))
+	p.waitForSigner()
+	require.NotNil(p.network.t, p.requestVote(cmtproto.PrevoteType, 5, round, blockX))
+}
+
+func prevoteAgainstLock(n *mockNetwork) {
+	n.lockBlock()
+	standby := n.attachProbe("cluster", "b", "")
+	standby.requireLockedPrevote(1, blockY)
+	standby.requireLockedPrevote(2, chain.BlockID{})
+
+	n.killReplicas("a")
+	n.startReplicas("a")
+	n.node.waitForSigner()
+	shell.WaitUntil(n.t, "the restarted replica knows the primary's lock", func() bool {
+		return n.node.requestVote(cmtproto.PrevoteType, 5, 3, blockY) != nil
+	})
+}
+
+func prevoteAfterLaterPolka(n *mockNetwork) {
+	n.lockBlock()
+	n.chain.SetPolka(1, blockX)
+	n.waitForInspections("--rpc", 2)
+	n.attachProbe("cluster", "a", "").requireLockedPrevote(2, blockY)
+	n.startCluster("next")
+	n.migrateKey()
+	n.node.requireLockedPrevote(3, blockY)
+	n.chain.SetPolka(3, blockY)
+	round := int32(3)
+	shell.WaitUntil(n.t, "the key prevotes the polka's block", func() bool {
+		round++
+		return n.node.requestVote(cmtproto.PrevoteType, 5, round, blockY) != nil
+	})
+}
+
+func requestDistantHeight(n *mockNetwork) {
+	n.generateKey("validator")
+	n.node = n.attachProbe("cluster", "a", "")
+	require.NotNil(n.t, n.requestPrevote())
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 20_000, 0, blockX))
+	n.restartCluster("true")
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 2, 0, blockX), "the first lease ends with its processes")
+}
