@@ -112,7 +112,7 @@ func claimAfterJoining(n *mockNetwork) {
 	n.importBesideChain(0)
 	other := rpctest.NewSigner(90)
 	n.chain = rpctest.NewChain(n.t, chainID, 1, other)
-	n.addBlocks(20)
+	n.addBlocks(25)
 	n.chain.SetValidators(other, rpctest.NewValidator(n.key, 10))
 	n.addBlocks(1)
 	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(nil))
