@@ -44,12 +44,12 @@ var expectedFailures = map[string]expectedFailure{
 	"repeated_replacement.py":          {symptom: `the successor is cut off`},
 	"key_change_blocks_upgrade.py":     {symptom: `credential issue printed .* runs an earlier release`},
 	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
-	"stock_pending_floor.py":           {symptom: `no signature in 130 blocks; the status asks for a resume: True`},
 	"replay_after_snapshot.py":         {symptom: `the transaction executed at 2 heights`},
 	"unused_homes.py":                  {symptom: `the command exited with 0; .* has the change: False`},
 	"single_holder_events.py":          {symptom: `the repaired block has the event 'forged'`},
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
+	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 }
 
