@@ -80,7 +80,8 @@ type Executor struct {
 	// mutex serializes the application's consensus connection and every change of the state.
 	mutex sync.Mutex
 	// failure is set once the application and the store may disagree.
-	failure error
+	failure    error
+	powerRange powerRange
 }
 
 // Open initializes a new chain, or replays the blocks that the application has not made durable. What it cannot

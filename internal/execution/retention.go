@@ -50,9 +50,9 @@ func computePowerDrift(before, after *chain.ValidatorSet) (drift float64) {
 	return drift
 }
 
-// saveLinks runs before block is stored. It keeps the invariant that more than 2/3 of the last link's
-// successors signed each later commit, so the links lead from genesis to every retained block. Links at
-// each maxPowerDrift serve nodes whose trusted set is from a height in between.
+// saveLinks runs before block is stored. It keeps the invariant that more than 2/3 of every set since the last
+// link signed each later commit, so the links lead from any height to every retained block. It adds one at each
+// maxPowerDrift.
 func (e *Executor) saveLinks(state *chain.State, block *chain.Block) error {
 	blockStore := e.config.Store
 	// A failed restore may have left links far above the state.
@@ -63,12 +63,10 @@ func (e *Executor) saveLinks(state *chain.State, block *chain.Block) error {
 	if err != nil {
 		return err
 	}
-	trusted := last.NextValidators
-	if last.Header.Height >= state.Height ||
-		trusted.Hash() == state.LastValidators.Hash() && trusted.Hash() == state.Validators.Hash() {
+	if last.Header.Height >= state.Height {
 		return nil
 	}
-	if !trusted.HasQuorum(SumTrustedPower(trusted, state.LastValidators, block.LastCommit)) {
+	if !e.powerRange.checkCommit(last, state, block.LastCommit) {
 		previous, _, err := blockStore.LoadBlockSummary(state.Height)
 		if err != nil {
 			return ignoreUnavailable(err)
@@ -80,7 +78,8 @@ func (e *Executor) saveLinks(state *chain.State, block *chain.Block) error {
 			return ignoreUnavailable(err)
 		}
 	}
-	if computePowerDrift(last.NextValidators, state.Validators) > maxPowerDrift {
+	trusted := last.NextValidators
+	if trusted.Hash() != state.Validators.Hash() && computePowerDrift(trusted, state.Validators) > maxPowerDrift {
 		return e.saveLinkBefore(block)
 	}
 	return nil

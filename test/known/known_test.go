@@ -35,6 +35,7 @@ var expectedFailures = map[string]expectedFailure{
 
 	"former_passphrase.py":             {symptom: `the former passphrase signed with the later key`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
+	"expired_root_after_pruning.py":    {symptom: `no signature within 30 s; .* a pin: True`, isRace: true},
 	"released_store_memory.py":         {symptom: `the peak memory is \d+ MiB`},
 	"rotation_at_bare_quorum.py":       {symptom: `the chain halted until the fourth validator returned`},
 	"silent_replica.py":                {symptom: `with a and w running, the key missed heights`, isRace: true},
