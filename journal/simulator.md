@@ -196,3 +196,16 @@ reconnected during the block, which matches the timeout of connections to a form
   a power loss an attestation counts only if the asking node can reach its round, and fenced keys cannot skip. That schedule is now scripted.
 - The schedule of the grace path at one third was expected to give a double signature. It gives a fork first.
 - The scripted tests of defects 27 to 29 and 31 to 44 each fail with their rule removed.
+
+## The loosened checks, revisited
+
+| Check | Now |
+|---|---|
+| A key's own lock | It was skipped for a whole height after some halt proofs, and always in a cluster that could be rolled back. It now covers every vote. Only a precommit from before a halt proof is excused, after an actual rollback or clone, and only if no quorum shares it |
+| A repeated migration | Success must find the claim committed, whatever was rolled back |
+| Restarted or confirmed clones | Kept. Stopping the machines that a claim lists is the loss of a majority, and no safety check is relaxed |
+| A displaced replica | Kept. It can sign nothing under the claim, so counting it was an error of the oracle |
+| Removed rules of the peer proof | Random seeds were not retried on them. Mutants 03, 05 and 06 of `test/mutation` require scripted tests to fail |
+
+One of the first 6,500 seeds with these checks stalled (51003571). Both clusters of a migration were rolled back after its claim had committed,
+and before it was in force. The simulated command had ended at the commit, unlike the real one. It now runs as long.

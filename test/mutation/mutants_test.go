@@ -140,7 +140,7 @@ var mutants = []mutant{
 		safety + "/custody.go", "isListed(group *Group) bool {", "isListed(group *Group) bool {\nreturn true",
 	}, {safety + "/halt.go", "if e.Nonce != k.nonce {", "if true {"}},
 		simulator, "Counterexample14/after_a_live_migration", twoSigners},
-	{"14 attesters forget a pending claim", []edit{{"signer/proof/halt.go", "if len(entry.Pending) == 0 {", "if true {"}},
+	{"14 attesters forget a pending claim", []edit{{"signer/proof/halt.go", "len(entry.Pending) == 0", "true"}},
 		simulator, "Counterexample14/with_a_node", twoSigners},
 	{"15 a leader, in the simulator", []edit{fixedLeader}, simulator, "QuickSeeds", missedBlock},
 	{"15 a leader", []edit{fixedLeader}, replication, "Counterexample15", assertion},

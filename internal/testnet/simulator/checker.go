@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc64"
 	"slices"
@@ -38,7 +39,11 @@ func (f *Failure) Error() string { return fmt.Sprintf("%s: %s", f.Kind, f.Messag
 
 // failf ends the run. runWorld recovers the panic.
 func (w *world) failf(kind FailureKind, format string, arguments ...any) {
-	panic(&Failure{Kind: kind, Message: fmt.Sprintf("at %v: ", w.now) + fmt.Sprintf(format, arguments...)})
+	panic(w.newFailure(kind, format, arguments...))
+}
+
+func (w *world) newFailure(kind FailureKind, format string, arguments ...any) *Failure {
+	return &Failure{Kind: kind, Message: fmt.Sprintf("at %v: ", w.now) + fmt.Sprintf(format, arguments...)}
 }
 
 func (w *world) requireNoError(action string, err error) {
@@ -54,9 +59,9 @@ type issuedMessages struct {
 	recent []chain.Message
 	// blockVotes has the non-nil prevotes and precommits of each height.
 	blockVotes map[int64][]chain.Message
-	// provenLockHeights are those at which a majority with a rolled-back replica proved a halt. The key then takes its
-	// lock from the other validators, which drops one that nobody can have committed on.
-	provenLockHeights map[int64]bool
+	// droppedLocks are the precommits from before a halt proof that followed a rollback. The key then takes its lock from
+	// the other validators, which drops one that nobody can have committed on.
+	droppedLocks map[chain.Position]bool
 }
 
 // checker judges from released signatures and decisions alone, which no fault can erase.
@@ -71,6 +76,8 @@ type checker struct {
 	committedHeight int64
 	// digest covers every release and its time, to compare two runs.
 	digest uint64
+	// deferredFailure lets the run continue, so that it reports the fork which may follow.
+	deferredFailure *Failure
 }
 
 // hasQuorum reports whether signers, with every Byzantine validator, hold more than 2/3 at height.
@@ -105,6 +112,7 @@ func (w *world) checkRelease(process *replicaProcess, validator *validator, mess
 	}
 	if issued.bySlot == nil {
 		issued.bySlot = map[chain.Position]chain.Message{}
+		issued.droppedLocks = map[chain.Position]bool{}
 		issued.blockVotes = map[int64][]chain.Message{}
 	}
 	issued.bySlot[message.Position] = message
@@ -119,9 +127,7 @@ func (w *world) checkRelease(process *replicaProcess, validator *validator, mess
 	}
 
 	w.checkJustification(validator, message)
-	if process.cluster.exposure < exposureVisibleRollback && !validator.issued.provenLockHeights[message.Height] {
-		w.checkLock(validator, message)
-	}
+	w.checkLock(validator, message)
 	w.checkDurability(process.cluster, validator, message)
 	w.recordVote(validator, message)
 	if w.onRelease != nil {
@@ -156,26 +162,36 @@ func (w *world) checkLock(validator *validator, message chain.Message) {
 		if message.Step == chain.StepPrecommit {
 			precommit, prevote = message, other
 		}
-		isAllowed := other.Step == message.Step || prevote.Round <= precommit.Round || prevote.Block == precommit.Block
+		isAllowed := other.Step == message.Step || prevote.Round <= precommit.Round || prevote.Block == precommit.Block ||
+			validator.issued.droppedLocks[precommit.Position] && !w.hasQuorum(message.Height, w.checker.voters[precommit])
 		for round := precommit.Round; round < prevote.Round && !isAllowed; round++ {
 			isAllowed = w.hasPolka(message.Height, round, prevote.Block)
 		}
-		if !isAllowed {
-			w.failf(failureBrokenLock, "%s signed %v and %v with no polka in between", validator.name, precommit,
-				prevote)
+		if isAllowed {
+			continue
 		}
+		failure := w.newFailure(failureBrokenLock, "%s signed %v and %v with no polka in between", validator.name,
+			precommit, prevote)
+		if !validator.issued.droppedLocks[precommit.Position] {
+			panic(failure)
+		}
+		w.checker.deferredFailure = cmp.Or(w.checker.deferredFailure, failure)
 	}
 	votes[message.Height] = append(votes[message.Height], message)
 }
 
-// noteHaltProof records the height of a halt proof in a cluster whose one exposed replica has been rolled back.
+// noteHaltProof records the locks that a halt proof may drop.
 func (p *replicaProcess) noteHaltProof(validator *validator) {
-	if cluster, issued := p.cluster, &validator.issued; cluster.exposure == exposureCrashAndOneReplica &&
-		cluster.wasRolledBack {
-		if issued.provenLockHeights == nil {
-			issued.provenLockHeights = map[int64]bool{}
-		}
-		issued.provenLockHeights[p.getKeyStatus(validator).FencedRounds.Height] = true
+	if !slices.ContainsFunc(p.world.clusters, func(cluster *cluster) bool {
+		hasLostState := cluster.wasRolledBack && cluster.exposure == exposureCrashAndOneReplica ||
+			cluster.exposure >= exposureVisibleRollback &&
+				(cluster.wasRolledBack || len(cluster.clones)+len(cluster.removedClones) > 0)
+		return hasLostState && slices.Contains(cluster.validators, validator)
+	}) {
+		return
+	}
+	for _, vote := range validator.issued.blockVotes[p.getKeyStatus(validator).FencedRounds.Height] {
+		validator.issued.droppedLocks[vote.Position] = vote.Step == chain.StepPrecommit
 	}
 }
 

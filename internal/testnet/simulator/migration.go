@@ -100,9 +100,16 @@ func (d *migrationDriver) awaitEffect() {
 	entry := world.ledger.getLatestState().Claims.Get(d.validator.publicKey)
 	d.hasEnded = entry.EffectiveHeight < world.ledger.getHeight() ||
 		entry.Previous != nil && entry.Previous.ClusterID == d.target.id
-	if !d.hasEnded {
-		world.schedule(migrationPollInterval, d.awaitEffect)
+	if d.hasEnded {
+		return
 	}
+	// The command runs until the claim is in force, unless the next migration has replaced it.
+	if d.validator.cluster == d.target {
+		step := migration.Plan(d.readStatuses(d.source), d.readStatuses(d.target))
+		d.sendOrders(d.source, step.Source)
+		d.sendOrders(d.target, step.Target)
+	}
+	world.schedule(migrationPollInterval, d.awaitEffect)
 }
 
 func (d *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeyStatus {

@@ -55,6 +55,7 @@ func runWorld(seed uint64, options Options, script func(*world)) (result Result)
 		}
 		switch cause := recover().(type) {
 		case nil:
+			result.Failure = world.checker.deferredFailure
 		case *Failure:
 			result.Failure = cause
 		default:
