@@ -15,3 +15,5 @@ third cluster, and says so.
 asserted the faulty order.
 
 **Cost and alternatives:** If a claim commits between the statement and the next halt, the status asks again.
+
+`TestEarlierConfirmationDoesNotCoverRecovery` runs the real binary, and fails on 2c8fdea.

@@ -11,3 +11,5 @@ anyway, as attesters.
 **Fix:** Node and replica match both identities.
 
 **Tests:** `TestMovedWitnessVetoesItsOldMachine`.
+
+`TestMovedWitnessVetoesItsFormerMachine` runs the real binary.

@@ -10,3 +10,5 @@
 then.
 
 **Tests:** `TestReplayedVoteWaitsForFirstSnapshot`.
+
+`TestVoteWhoseSyncFailedWaitsForNextDurableWrite` runs real processes, with faults in the replica's file system.

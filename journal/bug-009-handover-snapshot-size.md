@@ -12,3 +12,5 @@ Statuses of many keys omit the attachments, and `key migrate` reads and sends th
 **Tests:** `TestSnapshotOfManyHandoversFitsLog`.
 
 **Cost and alternatives:** Dropping the attachments was rejected: a lagging replica needs them, and the retirement's signature covers them.
+
+`TestTargetRestartsWithHundredsOfHandovers` starts the real binary on 600 copies of a real handover.

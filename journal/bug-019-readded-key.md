@@ -9,3 +9,5 @@
 **Fix:** The replica's error carries `NeedsHello`, and the node then treats the connection as new.
 
 **Tests:** `TestNodeAttachesAgainAfterKeyReturns`.
+
+The reproduction now gives `key remove` a backup, which that command has come to need. Its check is unchanged.

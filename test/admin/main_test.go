@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -72,6 +73,7 @@ func runRecordingReplica(home string) error {
 		return err
 	}
 	environment := platform.NewProduction()
+	environment.FS = errorfs.Wrap(environment.FS, errorfs.InjectorFunc(injectLogFault))
 	environment.Observer = signatureRecorder{file: file}
 	return server.Run(context.Background(), home, environment, server.Options{
 		ReadSecret: func() (keystore.Secret, error) { return keystore.ReadSecret(false) }, VMClockPath: vmClockFile,

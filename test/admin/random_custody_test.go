@@ -19,9 +19,9 @@ func TestRandomCustody(t *testing.T) {
 				cluster: "main", isLost: map[string]bool{"main/b": true, "main/w": true},
 			}
 			run.isRecording = true
-			run.launchWithoutHistory([]int{minorPower, blockingPower}[seed%2])
+			run.launchWithoutHistory([]int{minorPower, blockingPower}[seed%2*(1-seed/4%2)])
 			defer run.requireNoDoubleSignature()
-			[]func(){run.growCluster, run.recoverKey, run.growCluster, run.importAgain}[seed%4]()
+			[]func(){run.growCluster, run.recoverToSavedCluster, run.growCluster, run.importAgain}[seed%4]()
 			for range *episodeCount {
 				run.runEpisode()
 			}
@@ -65,8 +65,32 @@ func (r *randomRun) growCluster() {
 func (r *randomRun) importAgain() {
 	r.stop("main/a")
 	target, _ := r.prepareMove("")
-	r.addKeyWithoutHistory(target)
-	r.Run(`haltsafe signer pin --genesis genesis.json $HOME_FLAG
-		haltsafe signer credential issue primary standby --key validator --node-home 'nodes/{name}' $HOME_FLAG`)
-	r.completeMove(target, "haltsafe signer recover validator --timeout 20s $HOME_FLAG")
+	r.restoreAfter(target, func() {
+		r.addKeyWithoutHistory(target)
+		r.Run(`haltsafe signer pin --genesis genesis.json $HOME_FLAG
+			haltsafe signer credential issue primary standby --key validator --node-home 'nodes/{name}' $HOME_FLAG`)
+		r.completeMove(target, "haltsafe signer recover validator --timeout 20s $HOME_FLAG")
+	})
+}
+
+func (r *randomRun) recoverToSavedCluster() {
+	r.stop("main/a")
+	target, script := r.prepareMove("signer recover")
+	r.restoreAfter(target, func() {
+		r.Run(script + " --prepare --credentials nodes")
+		r.completeMove(target, script)
+	})
+}
+
+// restoreAfter calls moveKey, and then restores replicas of target, and the lost cluster, to before that.
+func (r *randomRun) restoreAfter(target string, moveKey func()) {
+	r.cluster = target
+	r.saveReplicas()
+	r.cluster = "main"
+	r.runf("mkdir earlier; mv %s/?.{backup,data} earlier", target)
+	moveKey()
+	r.runf("cp -a earlier/* %s", target)
+	r.restoreReplicas(r.listReplicas(target)[:1+r.random.IntN(3)])
+	r.reviveFormerCluster()
+	r.followStatus(target, nil)
 }

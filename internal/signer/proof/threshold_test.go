@@ -67,6 +67,20 @@ func TestThresholds(t *testing.T) {
 	}
 }
 
+func TestOnlyIntactKeysWithoutClaimInForceEnter(t *testing.T) {
+	c := newChain(1)
+	c.CommitBlock([]*chain.Claim{newClaim(c, 0, "cluster", 1)})
+	attesters := proof.NewAttesterSet(c.State)
+	require.True(t, attesters.CountEntries(nil, 0)[0].IsUnclaimed)
+	require.False(t, attesters.CountEntries(nil, 1)[0].IsUnclaimed)
+
+	tally := proof.Tally{
+		newMember(1, 200, intact), newMember(1, 10, restored), newMember(2, 89, continuous), newMember(3, 1, absent),
+	}
+	tally[0].IsUnclaimed, tally[1].IsUnclaimed = true, true
+	require.Equal(t, proof.Insufficient, tally.SumPowers().GetVerdict())
+}
+
 // A proof is right if every quorum contains an attester that tells the truth, that is, if those hold a third.
 func TestThresholdsAreSafeInFaultModel(t *testing.T) {
 	const truthful, byzantine, silentlyRolledBack, visiblyRestored = 0, 1, 2, 3

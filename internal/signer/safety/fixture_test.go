@@ -57,12 +57,13 @@ func atHeight(height int64) chain.Position {
 
 type fixture struct {
 	*safety.KeyState
-	t         *testing.T
-	key       protocol.Key
-	shared    *safety.Chain
-	testChain *prooftest.Chain
-	height    *proof.Height
-	isWitness bool
+	t              *testing.T
+	key            protocol.Key
+	shared         *safety.Chain
+	testChain      *prooftest.Chain
+	height         *proof.Height
+	isWitness      bool
+	formerIdentity chain.Hash
 }
 
 // newFixture returns a fenced key with a complete log, on a chain at height 1.
@@ -85,11 +86,12 @@ func newClaimedFixture(t *testing.T, cluster chain.Hash, members []chain.ClaimMe
 
 func (f *fixture) startProcess(member chain.ClaimMember, stored *signerpb.LogKey) {
 	f.KeyState = safety.NewKeyState(&safety.Process{
-		ClusterID:     ownCluster,
-		Count:         3,
-		IsWitness:     f.isWitness,
-		Member:        member,
-		SignAsReplica: func(signBytes []byte) chain.Signature { return signAs("a", signBytes) },
+		ClusterID:      ownCluster,
+		Count:          3,
+		FormerIdentity: f.formerIdentity,
+		IsWitness:      f.isWitness,
+		Member:         member,
+		SignAsReplica:  func(signBytes []byte) chain.Signature { return signAs("a", signBytes) },
 	}, f.key.ID())
 	require.NoError(f.t, f.ReplayState(stored))
 	f.FinishReplay(false)

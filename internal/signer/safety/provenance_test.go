@@ -1,0 +1,57 @@
+package safety_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
+)
+
+func TestMarkIsFinalOnlyInCompleteRecordOfCustodian(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, restartedMembers)
+	require.True(t, f.HasFinalMark(false))
+	stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
+	require.NoError(t, stopped.ReplayState(f.ToProto()))
+	require.True(t, stopped.HasFinalMark(false))
+
+	f.restartProcess(func(stored *signerpb.LogKey) { stored.Imported = true })
+	require.False(t, f.HasFinalMark(false))
+	require.True(t, f.HasFinalMark(true))
+	f.restartProcess(func(stored *signerpb.LogKey) { stored.RetiredBelow = 2 })
+	require.False(t, f.HasFinalMark(true))
+
+	f = newClaimedFixture(t, ownCluster, restartedMembers)
+	f.noteMissing(atHeight(5))
+	require.False(t, f.HasFinalMark(true))
+	require.False(t, newClaimedFixture(t, ownCluster, movedMembers).HasFinalMark(true))
+	require.False(t, newClaimedFixture(t, otherCluster, restartedMembers).HasFinalMark(true))
+}
+
+func TestFormerIdentityIsNoMove(t *testing.T) {
+	require.True(t, (&safety.Process{Member: runningMembers[0]}).HasIdentity(runningMembers[0].Identity))
+	f := newFixture(t)
+	f.formerIdentity = movedMembers[0].Identity
+	for logged, expected := range map[chain.Hash]chain.Hash{f.formerIdentity: runningMembers[0].Identity, {9}: {9}} {
+		f.restartProcess(func(stored *signerpb.LogKey) { stored.Machines[0] = logged[:] })
+		require.Equal(t, expected, f.GetMachines()[0])
+	}
+	f.commitClaim(f.newClaim(1, ownCluster, movedMembers))
+	require.Equal(t, protocol.StateIntact, f.describeLatest().State)
+	require.Equal(t, f.formerIdentity, f.GetRequester().Identity)
+}
+
+func TestStockRecordStaysIntactOnAnotherMachine(t *testing.T) {
+	f := newStockFixture(t)
+	f.startProcess(runningMembers[0], &signerpb.LogKey{Initialized: true, Machines: [][]byte{otherCluster[:]}})
+	require.Equal(t, protocol.StateIntact, f.describeLatest().State)
+}
+
+func TestRetirementEndsMembership(t *testing.T) {
+	f := newStockFixture(t)
+	f.applyEvent(safety.LeaseSurrendered{})
+	require.False(t, f.GetLatestGroup().IsMember())
+}
