@@ -6,10 +6,9 @@
 
 **Cause:** Peers sent registry format 3, which that release rejects.
 
-**Fix:** The signing protocol has version 3. A peer that negotiates version 2 receives format 2.
+**Fix:** The signing protocol has version 3. A peer that negotiates version 2 receives format 2. The witness cannot sign a conversion, so the
+author of its copy signs both formats, and the witness rebuilds the older one from the newer.
 
-**Test:** `TestReleasedReplicaLearnsRevocationFromUpgradedPeer`.
+**Tests:** `TestReleasedReplicaLearnsRevocationFromUpgradedPeer`, `TestReleasedKeyHolderLearnsRevocationFromUpgradedWitness`.
 
-**Cost and limits:** Each change is encoded twice. A witness cannot convert the signed copy that it relays, so by reading, a key holder of
-2c8fdea learns the change only from the other key holder or a command. In one run with the other key holder down, the revoked node did not
-vote.
+**Cost:** Each change is encoded and signed twice. A second whole document would have doubled the frames.

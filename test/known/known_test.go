@@ -43,7 +43,6 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_copy_of_earlier_release.py": {symptom: `votes with two timestamps: `, isRace: true},
 	"removed_key_after_rotation.py":    {symptom: `signer recover printed .* but refuses this home`},
 	"repeated_replacement.py":          {symptom: `the successor is cut off`},
-	"key_change_blocks_upgrade.py":     {symptom: `credential issue printed .* runs an earlier release`},
 	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
 	"replay_after_snapshot.py":         {symptom: `the transaction executed at 2 heights`},
 	"unused_homes.py":                  {symptom: `the command exited with 0; .* has the change: False`},

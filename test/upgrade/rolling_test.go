@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 func TestClusterIsAdministeredDuringRollingUpgrade(t *testing.T) {
@@ -35,20 +33,12 @@ func TestClusterIsAdministeredDuringRollingUpgrade(t *testing.T) {
 }
 
 func TestReleasedReplicaLearnsRevocationFromUpgradedPeer(t *testing.T) {
-	user := newShell(t, secondRelease)
-	initializeCluster(user, "main", user.GetHost(0))
-	user.Run(`haltsafe key generate hub --home main/admin --chain-id native-1
-		haltsafe signer credential issue node --key hub --node-home node --home main/admin`)
-	installUpgrade(t, user)
+	user := startReleasedReplicas(t)
 	for _, name := range []string{"w", "a"} {
 		user.Start(name, "haltsafe signer start --home main/"+name)
 	}
 	user.Run("haltsafe signer credential revoke node --stop-signing --home main/admin")
-	installRelease(t, user, secondRelease)
-	user.Start("b", "haltsafe signer start --home main/b")
-	shell.WaitUntil(t, "replica b stores the revocation", func() bool {
-		return user.Run(`jq 'any(.credentials[]; .name == "node" and .revoked)' main/b/config/registry.json`) == "true"
-	})
+	requireRevocationOnReleasedReplica(t, user)
 }
 
 func TestExportFromReleasedReplicasIsRefusedWhileKeySigns(t *testing.T) {

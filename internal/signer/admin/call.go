@@ -154,8 +154,9 @@ func (a *Admin) sendRequest(
 		return err
 	}
 	request.Invocation = a.options.Invocation
-	if connection.Version < transport.Administration.MaxVersion && request.Update != nil {
-		request, handleResponse = a.convertToVersion2(request, handleResponse)
+	a.protocolVersions.Store(endpoint.Name, connection.Version)
+	if connection.Version < transport.Administration.MaxVersion {
+		request, handleResponse = convertToVersion2(request, handleResponse)
 	}
 	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
 	hasResponse := false
@@ -176,25 +177,6 @@ func (a *Admin) sendRequest(
 		}
 		return nil
 	})}
-}
-
-// convertToVersion2 adapts an exchange to a replica that a rolling upgrade has not reached yet. It fails only if
-// that replica lacks a change which its format cannot hold.
-func (a *Admin) convertToVersion2(
-	request control.Request, handleResponse func(control.Response) error,
-) (control.Request, func(control.Response) error) {
-	update := *request.Update
-	omitted := &registry.Registry{Keys: update.Registry.Keys, ClaimFloors: update.Registry.ClaimFloors}
-	if update.Registry = update.Registry.ConvertToVersion2(); update.Signed != nil {
-		update = a.home.SignUpdate(update)
-	}
-	request.Update = &update
-	return request, func(response control.Response) error {
-		if response.Update != nil && response.Update.Registry != nil && !response.Update.Registry.Contains(omitted) {
-			response.Error = "it runs an earlier release, and stores changes of keys only after its upgrade"
-		}
-		return handleResponse(response)
-	}
 }
 
 // callEach runs call for every replica at once.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -52,9 +53,27 @@ func (h *Home) CheckCertificate(subject pki.Subject) error {
 // SignUpdate lets a witness relay the registry of update.
 func (h *Home) SignUpdate(update Update) Update {
 	if h.HoldsKeys() {
-		update.Signed = h.GetCredential().SignDocument(protocol.EncodeJSON(update.Registry))
+		author := h.GetCredential()
+		version2Signature := author.SignDocument(protocol.EncodeJSON(update.Registry.ConvertToVersion2())).Signature
+		update.Signed = author.SignDocument(protocol.EncodeJSON(update.Registry))
+		update.Signed.Version2Signature = version2Signature
 	}
 	return update
+}
+
+// ConvertToVersion2 returns the update for a replica of the previous release.
+func (u Update) ConvertToVersion2() Update {
+	u.Registry = u.Registry.ConvertToVersion2()
+	if document := u.Signed; document != nil && document.Version2Signature != (chain.Signature{}) {
+		u.Signed = nil
+		if signed, err := decodeRegistry(document.Content); err == nil {
+			u.Signed = &pki.Document{
+				Content:     protocol.EncodeJSON(signed.ConvertToVersion2()),
+				Certificate: document.Certificate, Signature: document.Version2Signature,
+			}
+		}
+	}
+	return u
 }
 
 // verifySignedRegistry returns nil unless a current key holder or administrator signed document.

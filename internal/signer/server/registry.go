@@ -141,16 +141,13 @@ func (s *server) encodeRegistry(protocolVersion int) []byte {
 	if slices.ContainsFunc(update.Registry.Cluster.Members, func(member registry.Member) bool { return member.Witness }) {
 		update = s.home.SignUpdate(update)
 	}
-	return s.encodeUpdate(update, protocolVersion)
+	return encodeUpdate(update, protocolVersion)
 }
 
 // encodeUpdate uses the registry format that a peer with protocolVersion of transport.Signing accepts.
-func (s *server) encodeUpdate(update home.Update, protocolVersion int) []byte {
+func encodeUpdate(update home.Update, protocolVersion int) []byte {
 	if protocolVersion < transport.Signing.MaxVersion {
-		update.Registry = update.Registry.ConvertToVersion2()
-		if s.home.HoldsKeys() {
-			update.Signed = nil // The peer would store this copy, and then fail to decode it.
-		}
+		update = update.ConvertToVersion2()
 	}
 	return protocol.EncodeJSON(update)
 }
@@ -205,7 +202,7 @@ func (s *server) handlePeerUpdate(ctx context.Context, connection *transport.Con
 	}
 	reply, err := s.home.NewUpdate(update.MissingKeys)
 	if len(reply.Seeds) > 0 {
-		connection.Send(transport.KindRegistry, s.encodeUpdate(reply, connection.Version))
+		connection.Send(transport.KindRegistry, encodeUpdate(reply, connection.Version))
 	}
 	return err
 }

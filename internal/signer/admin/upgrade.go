@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+// convertToVersion2 adapts an exchange to a replica that a rolling upgrade has not reached yet.
+func convertToVersion2(
+	request control.Request, handleResponse func(control.Response) error,
+) (control.Request, func(control.Response) error) {
+	omitted := &registry.Registry{}
+	if update := request.Update; update != nil {
+		omitted.Keys, omitted.ClaimFloors = update.Registry.Keys, update.Registry.ClaimFloors
+		request.Update = new(update.ConvertToVersion2())
+	}
+	return request, func(response control.Response) error {
+		if request.Lock {
+			return errors.New("it runs an earlier release, which grants no lock")
+		}
+		if response.Update != nil && response.Update.Registry != nil && !response.Update.Registry.Contains(omitted) {
+			response.Error = "it runs an earlier release, and stores changes of keys only after its upgrade"
+		}
+		if status := response.Status; status != nil {
+			// Version 2 does not report what a peer has stored.
+			for index, isAlive := range status.PeersAlive {
+				if isAlive {
+					status.PeerStates[index] = control.PeerRunning
+				}
+			}
+		}
+		return handleResponse(response)
+	}
+}
+
+// checkReplicaVersions refuses a change that a replica which has answered cannot store. Once in this home, it would
+// fail every later exchange with that replica.
+func (a *Admin) checkReplicaVersions(next *change) error {
+	current := a.GetRegistry()
+	for _, member := range current.Cluster.Members {
+		version, hasAnswered := a.protocolVersions.Load(member.Name)
+		if hasAnswered && version != transport.Administration.MaxVersion &&
+			!current.Contains(&registry.Registry{Keys: next.Keys, ClaimFloors: next.ClaimFloors, Marks: next.Marks}) {
+			return fmt.Errorf("replica %s runs an earlier release, so no key was changed: upgrade it first", member.Name)
+		}
+	}
+	return nil
+}
