@@ -18,3 +18,6 @@ Refusing every pin of stopped replicas was rejected: the documented correction o
 
 **Cost:** Correcting a draft needs `--former-height 0` if a key was imported or its log was copied. A key that comes
 with no trace of the former genesis remains [a limit](limit-reset-without-record.md).
+
+A migration's source also looked complete once it had restarted, although its target had signed on. Its log now holds the height at which the
+key left (`TestResetOfMigrationSourceNeedsFormerHeight`).

@@ -64,3 +64,14 @@ func TestChainResumesAfterWrongPinOfKeyThatItNeeds(t *testing.T) {
 	d.waitForPrecommit()
 	d.requireNoDoubleSignature()
 }
+
+func TestResetOfMigrationSourceNeedsFormerHeight(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.Run(migrateToNext)
+	d.waitForPrecommit()
+	d.replaceGenesis()
+	d.stop("main/a")
+	d.requireFailure(pinReset+"$ADMIN", "--former-height HEIGHT")
+	d.Run(pinReset + "$NEW_ADMIN")
+}

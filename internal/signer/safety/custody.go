@@ -57,6 +57,10 @@ func (k *KeyState) followClaims(claims chain.ClaimEntry) {
 	// A claim commits only while its predecessor is in force.
 	commitHeight := claims.EffectiveHeight - chain.ClaimDelay
 	k.claims = claims
+	if claims.Latest.ClusterID != k.process.ClusterID {
+		k.foreignHeight = max(k.foreignHeight, claims.EffectiveHeight)
+		k.save()
+	}
 	// After a handover or the loss of its target, the statements were already about the machines of its claim.
 	if !k.migration.Handover.IsActive() && !k.isTargetDead(k.latest) || !k.migration.Claim.HasSameContent(claims.Latest) {
 		k.statements = statements{}

@@ -16,22 +16,23 @@ import (
 func (k *KeyState) ToProto() *signerpb.LogKey {
 	state, genesisHash := k.record.state, k.GetGenesisHash()
 	wire := &signerpb.LogKey{
-		Key:          uint64(k.id),
-		Mark:         state.HighWaterMark.ToProto(),
-		Lock:         state.Lock.ToProto(),
-		Missing:      k.missing.ToProto(),
-		BurnHeight:   state.FencedRounds.Height,
-		BurnRound:    state.FencedRounds.Round,
-		LockUnknown:  state.FencedRounds.LockUnknown,
-		Initialized:  k.provenance != protocol.ProvenanceUnknown,
-		Restored:     k.provenance <= protocol.ProvenanceRestored,
-		Imported:     k.provenance == protocol.ProvenanceImported,
-		Launched:     k.isLaunched,
-		RetiredBelow: k.retiredBelow,
-		GenesisHash:  genesisHash[:],
-		LogProcesses: k.logProcesses,
-		AwaitedPeers: k.awaitedPeers,
-		EpochNumber:  k.highestEpochNumber,
+		Key:           uint64(k.id),
+		Mark:          state.HighWaterMark.ToProto(),
+		Lock:          state.Lock.ToProto(),
+		Missing:       k.missing.ToProto(),
+		BurnHeight:    state.FencedRounds.Height,
+		BurnRound:     state.FencedRounds.Round,
+		LockUnknown:   state.FencedRounds.LockUnknown,
+		Initialized:   k.provenance != protocol.ProvenanceUnknown,
+		Restored:      k.provenance <= protocol.ProvenanceRestored,
+		Imported:      k.provenance == protocol.ProvenanceImported,
+		Launched:      k.isLaunched,
+		RetiredBelow:  k.retiredBelow,
+		ForeignHeight: k.foreignHeight,
+		GenesisHash:   genesisHash[:],
+		LogProcesses:  k.logProcesses,
+		AwaitedPeers:  k.awaitedPeers,
+		EpochNumber:   k.highestEpochNumber,
 	}
 	for _, vote := range k.droppedVotes {
 		wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: vote.ToProto(), Ballot: uint64(vote.Ballot)})
@@ -96,7 +97,7 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	}
 	k.durableState = durableState{
 		provenance: decodeProvenance(wire), missing: missing, retiredBelow: wire.GetRetiredBelow(),
-		logProcesses: wire.GetLogProcesses(), awaitedPeers: wire.GetAwaitedPeers(),
+		logProcesses: wire.GetLogProcesses(), foreignHeight: wire.GetForeignHeight(), awaitedPeers: wire.GetAwaitedPeers(),
 		highestEpochNumber: wire.GetEpochNumber(), isLaunched: wire.GetLaunched(),
 	}
 	for _, vote := range wire.GetVotes() {

@@ -87,6 +87,7 @@ func (e Initialized) apply(k *KeyState) error {
 // isRelaunched says that the log has been in use since a change of genesis, at which earlier slots were closed.
 func (k *KeyState) HasFinalMark(isRelaunched bool) bool {
 	hasLeft := k.latest != nil && (k.IsForeign(k.latest) || k.IsRetired(k.latest) || k.hasMoved(k.latest))
+	hasLeft = hasLeft || k.foreignHeight >= max(1, k.GetHighWaterMark().Height)
 	return (k.provenance == protocol.ProvenanceComplete || isRelaunched) && !k.isMissingSignature() && !hasLeft
 }
 

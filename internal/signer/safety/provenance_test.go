@@ -28,7 +28,19 @@ func TestMarkIsFinalOnlyInCompleteRecordOfCustodian(t *testing.T) {
 	f.noteMissing(atHeight(5))
 	require.False(t, f.HasFinalMark(true))
 	require.False(t, newClaimedFixture(t, ownCluster, movedMembers).HasFinalMark(true))
-	require.False(t, newClaimedFixture(t, otherCluster, restartedMembers).HasFinalMark(true))
+}
+
+func TestMarkIsNotFinalUntilKeyHasReturned(t *testing.T) {
+	f := newFixture(t)
+	require.True(t, f.HasFinalMark(false))
+	require.True(t, f.commitBlock(f.newClaim(1, otherCluster, restartedMembers)).MustSave)
+	for _, height := range []int64{3, 4} {
+		f.applyEvent(safety.MarkRaised{Mark: atHeight(height)})
+		require.False(t, f.HasFinalMark(true))
+		stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
+		require.NoError(t, stopped.ReplayState(f.ToProto()))
+		require.Equal(t, height > f.GetClaims().EffectiveHeight, stopped.HasFinalMark(true))
+	}
 }
 
 func TestFormerIdentityIsNoMove(t *testing.T) {

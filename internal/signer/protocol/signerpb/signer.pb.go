@@ -1126,7 +1126,9 @@ type LogKey struct {
 	// attachments has, for each retirement in migration, the index in LogBatch.shared of what migration omits.
 	Attachments []uint32 `protobuf:"varint,31,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
 	// awaited_peers has a bit for each replica index whose pending claims this log has not received.
-	AwaitedPeers  uint32 `protobuf:"varint,35,opt,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
+	AwaitedPeers uint32 `protobuf:"varint,35,opt,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
+	// foreign_height is the first height of the last known claim of another cluster.
+	ForeignHeight int64 `protobuf:"varint,32,opt,name=foreign_height,json=foreignHeight,proto3" json:"foreign_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1320,13 @@ func (x *LogKey) GetAttachments() []uint32 {
 func (x *LogKey) GetAwaitedPeers() uint32 {
 	if x != nil {
 		return x.AwaitedPeers
+	}
+	return 0
+}
+
+func (x *LogKey) GetForeignHeight() int64 {
+	if x != nil {
+		return x.ForeignHeight
 	}
 	return 0
 }
@@ -1697,7 +1706,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06ballot\x18\x05 \x01(\x04R\x06ballotJ\x04\b\x03\x10\x04\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xc0\x06\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xe7\x06\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -1725,7 +1734,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\fepoch_number\x18* \x01(\x04R\vepochNumber\x12\x1a\n" +
 	"\blaunched\x18\x1e \x01(\bR\blaunched\x12 \n" +
 	"\vattachments\x18\x1f \x03(\rR\vattachments\x12#\n" +
-	"\rawaited_peers\x18# \x01(\rR\fawaitedPeers\">\n" +
+	"\rawaited_peers\x18# \x01(\rR\fawaitedPeers\x12%\n" +
+	"\x0eforeign_height\x18  \x01(\x03R\rforeignHeight\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"=\n" +

@@ -1120,6 +1120,13 @@ func (m *LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if m.ForeignHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForeignHeight))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Attachments) > 0 {
 		var pksize2 int
 		for _, num := range m.Attachments {
@@ -2125,6 +2132,9 @@ func (m *LogKey) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ForeignHeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForeignHeight))
 	}
 	if m.AwaitedPeers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedPeers))
@@ -5422,6 +5432,25 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignHeight", wireType)
+			}
+			m.ForeignHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 35:
 			if wireType != 0 {
@@ -9373,6 +9402,25 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignHeight", wireType)
+			}
+			m.ForeignHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 35:
 			if wireType != 0 {
