@@ -53,7 +53,7 @@ func TestRunbookRelaunchesUnderNewChainIDAndRefusesReset(t *testing.T) {
 		haltsafe signer credential issue outsider=validator-next --home outside/admin --node-home nodes/outsider`)
 	d.start("outsider", "primary", "standby")
 	// The private key stays for as long as one chain needs it.
-	d.Run("haltsafe key remove validator --yes --home $ADMIN")
+	d.runRunbook(heading, 2)
 	d.followStatus("main", nil)
 	d.stop("main/a")
 	d.start("main/a")

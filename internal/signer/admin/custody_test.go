@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 func TestKeyIsSigningBeforeFirstVoteAfterMigration(t *testing.T) {
@@ -54,4 +55,34 @@ func TestTargetReportsNoOutageWhileSourceSignsLastHeights(t *testing.T) {
 		})
 		require.Equal(t, expected, diagnoseKey(report)[0].Severity)
 	}
+}
+
+func TestSpareKeyIsNoProblemAfterReplacement(t *testing.T) {
+	isReady := func(intactCount int, isGenerated bool) bool {
+		contents, all := newHealthyCluster(1)
+		key := contents.ListKeys()[0]
+		key.Activated = isGenerated
+		contents.Keys[key.ID()] = key
+		for index, reply := range all {
+			status := reply.status.Keys[0]
+			status.NodeCount, status.Fence, status.State = 0, &protocol.Fence{}, protocol.StateRestored
+			if index < intactCount {
+				status.State = protocol.StateIntact
+			}
+		}
+		return newStatus(contents, all).Ready
+	}
+	require.True(t, isReady(1, false))
+	require.True(t, isReady(0, true))
+	require.False(t, isReady(0, false))
+}
+
+func TestWaitForReusedKeyNamesItsChain(t *testing.T) {
+	keys := []registry.Key{
+		{Name: "old", ChainID: "test-1"}, {Name: "next", ChainID: "test-2"}, {Name: "other", PublicKey: chain.PublicKey{1}},
+	}
+	explained := explainFormerChains(map[string]string{"old": "a node", "other": "a node"}, keys)
+	require.Len(t, explained, 2)
+	require.Contains(t, explained["old"], "if chain test-1 has ended")
+	require.Equal(t, "a node", explained["other"])
 }

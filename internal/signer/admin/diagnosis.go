@@ -177,7 +177,7 @@ func diagnoseKey(key KeyReport) []Problem {
 			Severity: SeverityNotice, Summary: "not a validator yet", isExternal: true,
 			Remedy: "Stake the key, and check that its node has caught up.",
 		}}
-	case key.isUnused() && !key.Stock:
+	case key.isSpare && !key.Stock:
 		// Its first claim needs a node, so the fence is no fault of the replicas.
 		return []Problem{diagnoseNodes(key)}
 	}

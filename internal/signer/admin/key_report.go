@@ -60,6 +60,7 @@ type KeyReport struct {
 	// hasPendingClaim means that the claim of a migration is signed, and can still commit.
 	hasPendingClaim bool
 	awaitsStake     bool
+	isSpare         bool
 	// isSignedAway also covers a claim that only some replicas have signed, but only at its source.
 	isSignedAway bool
 	// isAboutToArrive means that the source of a live migration signs its last heights, and hasJustArrived that the key
@@ -239,6 +240,14 @@ func (r *KeyReport) applyActivity(all replies) {
 		r.Refusal = latest.Refusal
 		r.Signing = false
 	}
+}
+
+// isSpareKey is isUnused for the status. A replaced replica has no record of such a key, so one intact record suffices,
+// and so does a registry that has never given the key a node.
+func isSpareKey(contents *registry.Registry, report KeyReport, statuses []*protocol.KeyStatus) bool {
+	isIntact := func(status *protocol.KeyStatus) bool { return status.State >= protocol.StateIntact }
+	report.State = protocol.StateIntact
+	return report.isUnused() && (slices.ContainsFunc(statuses, isIntact) || !mayHaveSigned(contents, report.Key))
 }
 
 // isUnused reports whether the key has no node, and a record that is empty and shows no sign of a restore.

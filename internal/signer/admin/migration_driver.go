@@ -62,7 +62,7 @@ func (d *migrationDriver) pollKeys(ctx context.Context) (waiting map[string]stri
 	} else {
 		err = d.advanceKeys(ctx)
 	}
-	return d.waiting, err
+	return explainFormerChains(d.waiting, d.keys), err
 }
 
 func (d *migrationDriver) canSampleAdvance(ctx context.Context) bool {

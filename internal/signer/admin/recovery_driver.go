@@ -80,7 +80,7 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 		}
 	}
 	if len(waiting) > 0 {
-		return waiting, d.target.sendCommands(ctx, commands, noKeys).checkMajority()
+		return explainFormerChains(waiting, d.keys), d.target.sendCommands(ctx, commands, noKeys).checkMajority()
 	}
 	if err := d.target.editKeys(ctx, recovered, activateKey); err != nil || len(foreignNames) == 0 {
 		return nil, err

@@ -171,6 +171,7 @@ func newStatus(contents *registry.Registry, all replies) Status {
 	for _, key := range contents.ListKeys() {
 		report := newKeyReport(key, cluster, statuses[key.ID()])
 		report.applyActivity(all)
+		report.isSpare = isSpareKey(contents, report, statuses[key.ID()])
 		report.applyStockNodes(status.Replicas, statuses[key.ID()])
 		report.Unknown = hasUnheardHolder && !report.Moved && report.NodeCount == 0
 		if !hasUnheardHolder {

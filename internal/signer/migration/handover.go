@@ -60,6 +60,7 @@ func findSupplement(source []*protocol.KeyStatus, handover *protocol.Handover) *
 // successor of claims.Latest. A node that reaches both clusters runs it too, so that a migration in
 // which the source has retired does not depend on the administrator.
 func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry, claim *chain.Claim) Step {
+	source = selectClaimedReplicas(source, claims.Latest)
 	var best protocol.Handover
 	for _, status := range target {
 		if handover := status.Migration.Handover; handover != nil && handover.Claim.HasSameContent(claim) &&
@@ -106,6 +107,24 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	return step
 }
 
+// selectClaimedReplicas describes the source at the size that predecessor gives it. Replicas that were added since
+// cannot retire, and need not: under that claim they sign only together with the first.
+func selectClaimedReplicas(source []*protocol.KeyStatus, predecessor *chain.Claim) (selected []*protocol.KeyStatus) {
+	for _, status := range source {
+		if count := len(predecessor.Members); status.Replica.Index < count {
+			status = new(*status)
+			status.Replica.Count = count
+			selected = append(selected, status)
+		}
+	}
+	return selected
+}
+
+// isListedIn reports whether predecessor lists the replica. Any other refuses to retire.
+func isListedIn(predecessor *chain.Claim, status *protocol.KeyStatus) bool {
+	return protocol.IsSameReplica(predecessor.GetMember(status.Replica.Index), status.Replica.Member)
+}
+
 func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []ReplicaCommand {
 	return buildCommands(target, func(status *protocol.KeyStatus) bool {
 		return !status.Migration.Claim.HasSameContent(handover.Claim) ||
@@ -136,7 +155,7 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 	// A fenced replica may have been rolled back, so it retires only if the whole cluster can.
 	hasUnfencedMajority := hasMajority(source, func(status *protocol.KeyStatus) bool {
 		group := status.GetGroup(predecessor.GetSequence())
-		return group.Member && group.State != protocol.StateRestored
+		return group.Member && group.State != protocol.StateRestored && isListedIn(predecessor, status)
 	})
 	// With a receipt, the attesters already keep the source from signing.
 	mayRetireFenced := len(source) > 0 && len(source) == source[0].Replica.Count &&
@@ -150,14 +169,11 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 // canCompleteRetirement reports whether the target would get the best record. A machine that predecessor does not list
 // refuses to retire, so beside restored replicas the source had better sign on.
 func canCompleteRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim) bool {
-	isListed := func(status *protocol.KeyStatus) bool {
-		return protocol.IsSameReplica(predecessor.GetMember(status.Replica.Index), status.Replica.Member)
-	}
 	return hasMajority(source, func(status *protocol.KeyStatus) bool {
-		return isListed(status) && status.GetGroup(predecessor.Sequence).State != protocol.StateRestored
+		return isListedIn(predecessor, status) && status.GetGroup(predecessor.Sequence).State != protocol.StateRestored
 	}) ||
 		!slices.ContainsFunc(source, func(status *protocol.KeyStatus) bool {
-			return isInformed(status, predecessor) && !isListed(status)
+			return isInformed(status, predecessor) && !isListedIn(predecessor, status)
 		})
 }
 

@@ -47,7 +47,9 @@ func (k *KeyState) isLeaving(attestedSequence uint64) bool {
 func (k *KeyState) hasStayingMajority(replies []protocol.RecordReply, claim protocol.PendingClaim) bool {
 	count := 0
 	for _, reply := range replies {
-		if !reply.IsLeaving && slices.ContainsFunc(reply.Pending, claim.IsSameClaim) {
+		// A replica that the claims do not admit has no part in signing the key away.
+		isCustodian := max(reply.Groups[0].State, reply.Groups[1].State) > protocol.StateNone
+		if isCustodian && !reply.IsLeaving && slices.ContainsFunc(reply.Pending, claim.IsSameClaim) {
 			count++
 		}
 	}

@@ -53,6 +53,9 @@ func TestClaimIsStoredOnlyOnMajorityThatIsNotLeaving(t *testing.T) {
 	read.Replies = append(read.Replies, protocol.RecordReply{Index: 2})
 	read.Replies[0].Pending, read.Replies[1].Pending, read.Replies[1].IsLeaving = pending, pending, true
 	require.EqualValues(t, protocol.NotStored, f.ComposeAttestation(read).Pending[0].AskedHeight)
+	read.Replies[2].Pending = pending
+	require.EqualValues(t, protocol.NotStored, f.ComposeAttestation(read).Pending[0].AskedHeight,
+		"the claim does not admit the third replica, as just after a growth")
 }
 
 func TestAttesterWithNewerClaimCannotShowHandoverUncontested(t *testing.T) {

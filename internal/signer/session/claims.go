@@ -169,7 +169,7 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 	switch absentCount := d.presence.absentCount; {
 	case owner == nil:
 	case !owner.HasMajority(isMember):
-		if absentCount > 0 && !latest.IsBound() {
+		if absentCount > 0 && !latest.IsBound() || d.hasRestartedBeforeArrival(owner) {
 			return owner, 0
 		}
 		if absentCount >= displacementBlockCount || absentCount > 0 && owner.HasMajority(base.IsListedIn(sequence)) {
@@ -184,6 +184,17 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 		return owner, claimDelay
 	}
 	return nil, 0
+}
+
+// hasRestartedBeforeArrival reports whether this is the first height of a migration's claim, and a majority of its
+// target has restarted since the signing. The key is then certain to miss the commit, so the node does not wait for it.
+func (d *claimDriver) hasRestartedBeforeArrival(target base.Cluster) bool {
+	claims := d.GetClaims()
+	hasRestarted := func(status *protocol.KeyStatus) bool {
+		return !isReplaced(claims.Latest, status) && claims.Latest.GetMember(status.Replica.Index) != status.Replica.Member
+	}
+	return claims.EffectiveHeight == d.GetHeight() && claims.Previous != nil &&
+		claims.Previous.ClusterID != claims.Latest.ClusterID && target.HasMajority(hasRestarted)
 }
 
 // isReplaced reports whether claim lists another machine or replica key at the replica's index.

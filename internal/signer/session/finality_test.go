@@ -191,3 +191,28 @@ func TestHandoverDoesNotWaitForUnlistedReplica(t *testing.T) {
 	first.connect(target.Replicas...)
 	network.runUntil(func() bool { return target.GetStatuses(first.key)[0].Fence == nil })
 }
+
+func TestTargetThatRestartsAfterSigningClaimsAtOnce(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	source, target := first.cluster, network.addConnectedTarget("target", 3, first)
+	network.runMigrationStep(source, target, allOrders)
+	first.restart(source.Replicas...)
+	for index := range target.Replicas {
+		first.connect(target.Restart(index, nil, ""))
+	}
+	require.Equal(t, 10-chain.ClaimDelay, network.commitBlocks(10))
+}
+
+func TestClusterThatHasJustGrownHandsOver(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	single := first.cluster.Replicas[0]
+	single.Stop()
+	first.cluster = network.NewCluster(first.cluster.Name, 3, false, first.key)
+	first.restartWithSigner("", single.Disk)
+	network.runUntilReady(first)
+	requireOutcome(t, protocol.OutcomeSigned, first.vote(3, chain.StepPrevote, noBlock))
+	target := network.addConnectedTarget("target", 3, first)
+	network.runMigrationUntilTargetSigns(first.cluster, target)
+	requireOutcome(t, protocol.OutcomeClosed, first.vote(2, chain.StepPrevote, noBlock))
+	require.Equal(t, 2, network.commitBlocks(2))
+}

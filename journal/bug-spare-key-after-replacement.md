@@ -1,0 +1,14 @@
+# A spare key made the status critical after `signer replace`
+
+**Found by:** a model that wrote none of the code, testing the operator's tools.
+
+**Symptom:** `signer status --wait` timed out because of a generated key without a node.
+
+**Cause:** The key counted as unused only if every record was intact, and the successor has none.
+
+**Fix:** For the status, one intact record suffices, or a registry that has never given the key a node. `key remove` keeps the stricter rule.
+
+**Test:** `TestSpareKeyIsNoProblemAfterReplacement`.
+
+**Unchanged:** After `signer recover`, an unstaked key with a node stays critical until it is staked. A staked key whose node is far behind
+looks the same.
