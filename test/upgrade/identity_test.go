@@ -39,5 +39,12 @@ func TestDiskImageFromBeforeUpgradeCountsAsMoved(t *testing.T) {
 		screen, _ := n.Try("haltsafe signer status --home signer1/admin")
 		return strings.Contains(screen, "confirm-moved")
 	})
+
+	// A backup from before the upgrade has neither a log nor the former identity.
+	n.kill["signer1/a"]()
+	n.Run("rm -r signer1/a/{data,config/identity.json}")
+	n.Export(server.PlatformUUIDVariable, "test")
+	n.startReplica("signer1/a")
+	waitForHeight(t, n.getClient(0), getHeight(t, n.getClient(0))+2)
 	n.requireNoConflictingSignature()
 }
