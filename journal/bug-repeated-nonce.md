@@ -13,7 +13,8 @@ broadcasts give an error instead of code 4. If the node lacks it, the outcome is
 returns an `UnknownOutcomeError` with `ErrSuperseded`, so that older callers do not sign again.
 
 **Test.** `TestPaidOperationSignedAgainIsNoFailure`, `TestResultThatLeavesNonceToEqualOperationIsNoFailure`,
-`TestFindNoncesBehindIndexOfFormatVersionOne`, and `TestCommandsGiveNoFalseOutcome` through the binary. That test,
+`TestFindNoncesBehindIndexOfFormatVersionOne`, `TestNonceUsedInGenesisIsNoFailure` for a launch entry, which another model found,
+and `TestCommandsGiveNoFalseOutcome` through the binary. That test,
 `TestEqualPaymentsAreDistinctTransactions` and `TestDamageBelowSinceHeightHidesNoOutcome` had expected `failed` without this proof.
 
 **Cost.** Index format version 2, with 16 instead of 8 bytes and one more short hash for each transaction. An index of version 1 is rebuilt

@@ -10,8 +10,12 @@ import (
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 )
 
-// minRecheckTimeout is the least that a proposal waits for the recheck.
-const minRecheckTimeout = 100 * time.Millisecond
+const (
+	// minRecheckTimeout is the least that a proposal waits for the recheck.
+	minRecheckTimeout = 100 * time.Millisecond
+	// firstRecheckTimeout bounds its further wait for one entry, without which every block would be empty.
+	firstRecheckTimeout = 10 * time.Second
+)
 
 // checkState mirrors the state that a plain ABCI application builds up in CheckTx and resets in Commit.
 // As in CometBFT, the application sees no new transaction from Commit until the pool is rechecked.
@@ -21,8 +25,15 @@ type checkState struct {
 	// recheckQueue holds the entries that the application has not seen since Commit.
 	recheckQueue  []*entry
 	recheckSignal chan struct{}
-	// recheckDone is closed, and then nil, once every entry is rechecked.
-	recheckDone chan struct{}
+	// recheckDone is closed, and then nil, once every entry is rechecked, and firstRecheckDone once any is.
+	recheckDone, firstRecheckDone chan struct{}
+}
+
+func closeAndClear(channel *chan struct{}) {
+	if *channel != nil {
+		close(*channel)
+		*channel = nil
+	}
 }
 
 // LockForCommit must precede the application's Commit. Call unlock after Update. It waits for at most
@@ -61,6 +72,9 @@ func (m *Mempool) startRecheck() {
 	if m.recheckDone == nil && len(m.entries) > 0 {
 		m.recheckDone = make(chan struct{})
 	}
+	if m.firstRecheckDone == nil && len(m.entries) > 0 {
+		m.firstRecheckDone = make(chan struct{})
+	}
 	sendSignal(m.recheckSignal)
 }
 
@@ -72,10 +86,8 @@ func (m *Mempool) takeEntryToRecheck() *entry {
 			return first
 		}
 	}
-	if m.recheckDone != nil {
-		close(m.recheckDone)
-		m.recheckDone = nil
-	}
+	closeAndClear(&m.recheckDone)
+	closeAndClear(&m.firstRecheckDone)
 	return nil
 }
 
@@ -83,6 +95,7 @@ func (m *Mempool) applyRecheck(checked *entry, result Result) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	checked.needsRecheck = false
+	closeAndClear(&m.firstRecheckDone)
 	switch {
 	case result.Response.IsOK() || checked.isRemoved:
 	case checked.isLocal && checked.mayLackPredecessor:
@@ -93,12 +106,17 @@ func (m *Mempool) applyRecheck(checked *entry, result Result) {
 	}
 }
 
-// waitForRecheck waits for at most a quarter of a block interval. A block takes only rechecked entries: the others
-// may follow a transaction that has left this pool without a commit.
+// waitForRecheck waits for a quarter of a block interval, and then only for the first entry. A block takes only
+// rechecked entries: the others may follow a transaction that has left this pool without a commit.
 func (m *Mempool) waitForRecheck() {
 	m.mutex.Lock()
-	done, timeout := m.recheckDone, max(minRecheckTimeout, m.blockInterval/4)
+	done, firstDone, timeout := m.recheckDone, m.firstRecheckDone, max(minRecheckTimeout, m.blockInterval/4)
 	m.mutex.Unlock()
+	waitForClose(done, timeout)
+	waitForClose(firstDone, firstRecheckTimeout)
+}
+
+func waitForClose(done <-chan struct{}, timeout time.Duration) {
 	if done != nil {
 		select {
 		case <-done:
@@ -128,6 +146,10 @@ func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// A snapshot restore does not wait for checkMutex, and CheckTx may have waited for that restore.
+	if err := m.checkReplay(transaction, height); err != nil {
+		return Result{Err: err}
+	}
 	added.gas = max(0, result.Response.GasWanted)
 	if added.gas > m.maxBlockGas {
 		return Result{Err: fmt.Errorf("%w: gas_wanted is %d, max_gas is %d", ErrTooLarge, added.gas, m.maxBlockGas)}

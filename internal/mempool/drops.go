@@ -4,12 +4,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
-	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const maxRememberedDrops = 100_000
@@ -42,13 +42,16 @@ type Drop struct {
 type dropLog struct {
 	recentDrops                *simplelru.LRU[chain.Hash, Drop]
 	dropCounts, unloggedCounts map[DropReason]uint64
-	// unreleased holds the dropped entries whose holders have not been told.
-	unreleased []*entry
+	// unreleased holds the dropped transactions of which each holder has not been told.
+	unreleased map[*holderConnection][][]byte
 }
 
 func newDropLog() dropLog {
 	recent, _ := simplelru.NewLRU[chain.Hash, Drop](maxRememberedDrops, nil) // It fails only for a size below 1.
-	return dropLog{recentDrops: recent, dropCounts: map[DropReason]uint64{}, unloggedCounts: map[DropReason]uint64{}}
+	return dropLog{
+		recentDrops: recent, dropCounts: map[DropReason]uint64{}, unloggedCounts: map[DropReason]uint64{},
+		unreleased: map[*holderConnection][][]byte{},
+	}
 }
 
 func hashTransaction(transaction []byte) chain.Hash { return sha256.Sum256(transaction) }
@@ -63,7 +66,9 @@ func (m *Mempool) recordDrop(hash chain.Hash, reason DropReason, detail string) 
 func (m *Mempool) dropEntry(dropped *entry, reason DropReason, detail string) {
 	if dropped.isLocal {
 		m.recordDrop(dropped.hash, reason, detail)
-		m.unreleased = append(m.unreleased, dropped)
+		for _, holder := range dropped.allHolders {
+			m.unreleased[holder] = append(m.unreleased[holder], dropped.transaction)
+		}
 	}
 	m.removeEntry(dropped)
 }
@@ -84,18 +89,20 @@ func (m *Mempool) dropWithSuccessors(dropped *entry, reason DropReason, detail s
 }
 
 // releaseBackups frees the holders' space. It sends under the mutex, so that the backup of a transaction that is
-// accepted again follows the release. A backup whose release is lost expires.
+// accepted again follows the release. What a full queue refuses waits for the next call, up to the size of the pool.
 func (m *Mempool) releaseBackups() {
-	byHolder := map[p2p.ID][][]byte{}
-	for _, dropped := range m.unreleased {
-		if dropped.hasBackup() && m.findEntry(dropped.transaction) == nil {
-			byHolder[dropped.holder.id] = append(byHolder[dropped.holder.id], dropped.transaction)
-		}
-	}
-	m.unreleased = nil
-	for holder, transactions := range byHolder {
+	for holder, transactions := range m.unreleased {
+		transactions = slices.DeleteFunc(transactions, func(dropped []byte) bool { return m.findEntry(dropped) != nil })
 		for batch := range splitBatches(transactions, maxBatchBytes) {
-			m.host.Send(holder, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{IsRelease: true, Transactions: batch}))
+			release := chain.MustMarshal(&mempoolpb.Batch{IsRelease: true, Transactions: batch})
+			if !m.host.Send(holder.id, transactionChannel, release) {
+				break
+			}
+			transactions = transactions[len(batch):]
+		}
+		m.unreleased[holder] = transactions
+		if len(transactions) == 0 || holder.isClosed.Load() || sumSizes(transactions) > m.options.MaxBytes {
+			delete(m.unreleased, holder)
 		}
 	}
 }

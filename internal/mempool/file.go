@@ -48,16 +48,19 @@ func appendRecords(content []byte, height int64, transactions [][]byte) []byte {
 	return content
 }
 
-// cutRecord returns nil if content does not start with a whole record.
+// cutRecord returns nil if content does not start with a valid record. The remainder is then empty, unless the
+// stated length leads further.
 func cutRecord(content []byte) (record *mempoolpb.SavedBatch, remainder []byte) {
 	if len(content) < recordHeaderBytes {
-		return nil, content
+		return nil, nil
 	}
 	size, body := int(binary.BigEndian.Uint32(content)), content[recordHeaderBytes:]
 	record = &mempoolpb.SavedBatch{}
-	if size == 0 || size > len(body) || crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(content[4:]) ||
-		record.UnmarshalVT(body[:size]) != nil {
-		return nil, content
+	if size == 0 || size > len(body) {
+		return nil, nil
+	}
+	if crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(content[4:]) || record.UnmarshalVT(body[:size]) != nil {
+		return nil, body[size:]
 	}
 	return record, body[size:]
 }
@@ -75,10 +78,11 @@ func (m *Mempool) LoadFile() error {
 	m.hasRecords = true
 	for len(content) > 0 {
 		var record *mempoolpb.SavedBatch
+		size := len(content)
 		if record, content = cutRecord(content); record == nil {
-			m.options.Logger.Warn("the file of pending transactions ends in an interrupted write or in damage",
-				"path", m.options.Path, "ignored_bytes", len(content))
-			break
+			m.options.Logger.Warn("the file of pending transactions has an interrupted write or damage",
+				"path", m.options.Path, "ignored_bytes", size-len(content))
+			continue
 		}
 		if record.Version != fileVersion {
 			return fmt.Errorf("%s has format version %d, expected %d; run a newer release, or delete the file and send its "+

@@ -13,7 +13,9 @@ type entry struct {
 	// holder has confirmed the latest backup, or is nil.
 	holder       *holderConnection
 	backupHeight int64
-	transaction  []byte
+	// allHolders have confirmed any backup.
+	allHolders  []*holderConnection
+	transaction []byte
 	// hash is set only for a local entry.
 	hash chain.Hash
 	// sequence numbers the entries in order of arrival.

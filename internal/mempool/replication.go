@@ -131,13 +131,20 @@ func (m *Mempool) markReplicated(transactions [][]byte, holder *holderConnection
 	for _, transaction := range transactions {
 		if found := m.findEntry(transaction); found != nil {
 			found.holder, found.backupHeight = holder, m.height
+			found.allHolders = slices.DeleteFunc(found.allHolders, func(other *holderConnection) bool {
+				return other == holder || other.isClosed.Load()
+			})
+			if holder != nil {
+				found.allHolders = append(found.allHolders, holder)
+			}
 		}
 	}
 }
 
-// replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers.
+// replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers. That of a
+// plain application could overtake transactions that have a backup.
 func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
-	transactions, mustForward := m.listUnreplicated(), true
+	transactions, mustForward := m.listUnreplicated(), m.checker != nil
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
 		if err = m.replicateBatch(ctx, batch, mustForward); err != nil {
 			break

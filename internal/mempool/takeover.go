@@ -31,11 +31,15 @@ type orphan struct {
 func (m *Mempool) listDueOrphans() (due []orphan, height, skippedHeight int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, held := range m.backups.getOrigin(orphanOrigin).backups {
-		if held.transaction != nil && held.retryHeight <= m.height {
+	// With a plain application, a retry may depend on any earlier orphan.
+	precedesRetry := false
+	for _, held := range slices.Backward(m.backups.getOrigin(orphanOrigin).backups) {
+		if held.transaction != nil && (held.retryHeight <= m.height || precedesRetry) {
 			due = append(due, orphan{held, held.transaction, held.checkedHeight})
+			precedesRetry = precedesRetry || m.checker == nil && held.retryHeight != 0
 		}
 	}
+	slices.Reverse(due)
 	if m.checker != nil {
 		// The newest go first. If two compete for a nonce or a balance, their origin has dropped the older one.
 		slices.SortFunc(due, func(first, second orphan) int { return cmp.Compare(second.held.sequence, first.held.sequence) })
@@ -62,11 +66,18 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 
 	due, height, skippedHeight := m.listDueOrphans()
 	isChecked := func(candidate orphan) bool { return m.checker != nil || candidate.checkedHeight >= skippedHeight }
-	var transactions [][]byte
+	var transactions, unchecked [][]byte
+	checkedHeight := skippedHeight
 	for _, candidate := range due {
 		if isChecked(candidate) {
 			transactions = append(transactions, candidate.transaction)
+		} else {
+			unchecked, checkedHeight = append(unchecked, candidate.transaction), min(checkedHeight, candidate.checkedHeight)
 		}
+	}
+	// A proposer takes them if its own filter covers the blocks that this node lacks.
+	if len(unchecked) > 0 {
+		m.sendToProposers(unchecked, checkedHeight+1, m.options.GetUpcomingProposers(targetProposerCount)...)
 	}
 	results := m.admitTransactions(ctx, transactions, sourceBackup, height)
 	if ctx.Err() != nil {

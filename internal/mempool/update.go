@@ -100,6 +100,8 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 		m.startRecheck()
 		// A proposer's CheckTx may refuse a transaction until it has seen all earlier ones.
 		forwardedHeight = m.height
+		// Sent at once, a new transaction could reach a proposer that lacks the older ones.
+		m.isBacklogged = m.local.count > 0
 	}
 	m.requeueForwardedUpTo(forwardedHeight, resendBytes)
 	m.requeueHigherFees(forwardedHeight)

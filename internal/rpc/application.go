@@ -1,7 +1,10 @@
 package rpc
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -11,6 +14,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
+const minCheckTimeout = 3 * time.Second
+
+var errCheckTimeout = jsonrpc.NewServerError("node is busy checking other transactions; retry or ask another node")
+
 type queryParams struct {
 	Path   string          `json:"path"`
 	Data   jsonrpc.Hex     `json:"data"`
@@ -19,11 +26,15 @@ type queryParams struct {
 }
 
 func (s *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.ResultABCIInfo, error) {
-	response, err := s.backend.Application.Info(call, &abci.RequestInfo{
-		Version:      compatibleVersion,
-		BlockVersion: cmtversion.BlockProtocol,
-		P2PVersion:   cmtversion.P2PProtocol,
-		AbciVersion:  cmtversion.ABCIVersion,
+	var response *abci.ResponseInfo
+	err := s.callApplication(call, s.querySlots, func() (err error) {
+		response, err = s.backend.Application.Info(call, &abci.RequestInfo{
+			Version:      compatibleVersion,
+			BlockVersion: cmtversion.BlockProtocol,
+			P2PVersion:   cmtversion.P2PProtocol,
+			AbciVersion:  cmtversion.ABCIVersion,
+		})
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -37,8 +48,12 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 			return nil, err
 		}
 	}
-	response, err := s.backend.Application.Query(call, &abci.RequestQuery{
-		Path: params.Path, Data: params.Data, Height: int64(params.Height), Prove: params.Prove,
+	var response *abci.ResponseQuery
+	err := s.callApplication(call, s.querySlots, func() (err error) {
+		response, err = s.backend.Application.Query(call, &abci.RequestQuery{
+			Path: params.Path, Data: params.Data, Height: int64(params.Height), Prove: params.Prove,
+		})
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -58,22 +73,40 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 
 func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
 	var result mempool.Result
-	s.runCheck(call, func() { result = s.backend.Mempool.CheckTransaction(call, params.Transaction) })
-	if result.Err != nil {
+	err := s.runCheck(call, func(ctx context.Context) {
+		result = s.backend.Mempool.CheckTransaction(ctx, params.Transaction)
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case errors.Is(result.Err, context.DeadlineExceeded):
+		return nil, errCheckTimeout
+	case result.Err != nil:
 		return nil, result.Err
 	}
 	return &coretypes.ResultCheckTx{ResponseCheckTx: *result.Response}, s.waitForAppliedBlocks(call)
 }
 
-// runCheck holds no worker for an external application, whose check waits for the recheck of the whole pool.
-func (s *Server) runCheck(call *jsonrpc.Call, check func()) {
-	if s.blocks.interpreter != nil {
-		check()
-		return
-	}
-	// It fails only once the client is gone.
-	_ = call.WaitInOrder(func() error {
-		check()
+// runCheck ends an external application's check, which waits for the recheck of the whole pool, at the commit timeout.
+func (s *Server) runCheck(call *jsonrpc.Call, check func(context.Context)) error {
+	return s.callApplication(call, s.checkSlots, func() error {
+		ctx, cancel := context.WithTimeout(call, max(minCheckTimeout, s.getCommitTimeout()))
+		defer cancel()
+		check(ctx)
 		return nil
 	})
+}
+
+// callApplication holds one of slots, instead of a worker, while an external application answers.
+func (s *Server) callApplication(call *jsonrpc.Call, slots chan struct{}, request func() error) error {
+	if s.blocks.interpreter != nil {
+		return request()
+	}
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+		return call.WaitInOrder(request)
+	default:
+		return jsonrpc.NewServerError("server is overloaded: %d such requests wait for the application", cap(slots))
+	}
 }

@@ -58,7 +58,10 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempo
 		return nil, err
 	}
 	var results []mempool.Result
-	s.runCheck(call, func() { results = s.backend.Mempool.SubmitBatch(call, transactions) })
+	err := s.runCheck(call, func(ctx context.Context) { results = s.backend.Mempool.SubmitBatch(ctx, transactions) })
+	if err != nil {
+		return nil, err
+	}
 	var pending [][]byte
 	for index, result := range results {
 		if result.IsPending() {
@@ -91,6 +94,9 @@ func (s *Server) submitTransaction(
 	// An external application may refuse a replay with any code.
 	mayBeReplay := result.Err == nil && !result.Response.IsOK() && s.blocks.interpreter == nil
 	isKnown := errors.Is(result.Err, mempool.ErrDuplicate) || errors.Is(result.Err, mempool.ErrCommitted)
+	if errors.Is(result.Err, context.DeadlineExceeded) {
+		return result, found, errCheckTimeout
+	}
 	if isUnavailable(result.Err) {
 		return result, found, jsonrpc.NewServerError("%v", result.Err)
 	}
@@ -119,7 +125,7 @@ func (s *Server) submitTransaction(
 func isUnavailable(err error) bool {
 	causes := []error{
 		mempool.ErrFull, mempool.ErrCongested, mempool.ErrBusy, mempool.ErrNoPeers, mempool.ErrNoBackup,
-		mempool.ErrMissingBlocks,
+		mempool.ErrMissingBlocks, context.DeadlineExceeded,
 	}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
@@ -190,13 +196,21 @@ func (s *Server) broadcastAndWait(
 		if !submitted.IsPending() {
 			return result, nil
 		}
-		found, err = s.waitForFinalResult(call, params.Transaction, firstHeight)
+		found, err = s.waitForFinalResult(call, params.Transaction, firstHeight, startTime)
 		if err != nil {
-			return nil, fmt.Errorf("%w; transaction %v was accepted and may still commit", err, result.Hash)
+			err = fmt.Errorf("%w; transaction %v was accepted and may still commit", err, result.Hash)
+			if s.checkFollowsChain() != nil {
+				err = jsonrpc.NewServerError("%v", err)
+			}
+			return nil, err
 		}
 	}
 	result.Height, result.TxResult = found.view.Header.Height, found.view.getResult(found.index)
 	return result, nil
+}
+
+func (s *Server) getCommitTimeout() time.Duration {
+	return time.Duration(s.config.CommitTimeoutMs) * time.Millisecond
 }
 
 // isRefusedByState reports whether the application's refusal may be due to a block that this node lacks so far.
@@ -209,7 +223,7 @@ func (s *Server) isRefusedByState(result mempool.Result) bool {
 func (s *Server) searchBlocksUntil(
 	call *jsonrpc.Call, transaction cmttypes.Tx, startTime time.Time,
 ) (searchResult, error) {
-	ctx, cancel := context.WithTimeout(call, time.Duration(s.config.CommitTimeoutMs)*time.Millisecond)
+	ctx, cancel := context.WithTimeout(call, s.getCommitTimeout())
 	defer cancel()
 	err := call.Wait(func() error {
 		for {
@@ -226,8 +240,10 @@ func (s *Server) searchBlocksUntil(
 	return s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
 }
 
-func (s *Server) waitForFinalResult(call *jsonrpc.Call, transaction cmttypes.Tx, height int64) (searchResult, error) {
-	ctx, cancel := context.WithTimeout(call, time.Duration(s.config.CommitTimeoutMs)*time.Millisecond)
+func (s *Server) waitForFinalResult(
+	call *jsonrpc.Call, transaction cmttypes.Tx, height int64, startTime time.Time,
+) (searchResult, error) {
+	ctx, cancel := context.WithDeadline(call, startTime.Add(s.getCommitTimeout()))
 	defer cancel()
 	for hash := chain.Hash(transaction.Hash()); ; height++ {
 		if err := call.Wait(func() error { return s.waitForHeightUnlessHalted(ctx, height) }); err != nil {

@@ -18,6 +18,9 @@ func (s *Server) describeReplaced(
 	switch {
 	case err != nil:
 		return "", "", err
+	case used.view == nil && searched.firstHeight == 1 && s.backend.Store.Base() == 1:
+		return rpcclient.StatusUnknown, "its nonce is used in the genesis state, so it may have executed as a launch " +
+			"entry or on an earlier chain", nil
 	case used.view == nil:
 		return rpcclient.StatusUnknown, fmt.Sprintf("its nonce was used before %s, possibly by an equal operation; ask a "+
 			"node that has the earlier blocks", searched.formatHeights()), nil

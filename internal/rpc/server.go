@@ -32,6 +32,8 @@ type Server struct {
 	subscriptions  subscriptionTable
 	eventBuffers   eventBuffers
 	history        signingHistoryCache
+	// These bound the requests that wait for an external application, so that they leave connections to the others.
+	checkSlots, querySlots chan struct{}
 	publication
 }
 
@@ -53,6 +55,8 @@ func NewServer(config Config, backend Backend) *Server {
 	server.nextCommit.Store(new(make(chan struct{})))
 	server.latestState.Store(backend.GetState())
 	server.eventBuffers.byHeight = map[int64]*blockEvents{}
+	slotCount := max(1, config.MaxConnections/4)
+	server.checkSlots, server.querySlots = make(chan struct{}, slotCount), make(chan struct{}, slotCount)
 	server.syncSignal = make(chan struct{}, 1)
 	server.transport = jsonrpc.NewServer(
 		server.requireTrustedChain(server.listMethods()),

@@ -44,6 +44,7 @@ var expectedFailures = map[string]expectedFailure{
 	"removed_key_after_rotation.py":    {symptom: `signer recover printed .* but refuses this home`},
 	"repeated_replacement.py":          {symptom: `the successor is cut off`},
 	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
+	"snapshot_drops_accepted.py":       {symptom: `the accepted transaction has the status dropped`},
 	"replay_after_snapshot.py":         {symptom: `the transaction executed at 2 heights`},
 	"unused_homes.py":                  {symptom: `the command exited with 0; .* has the change: False`},
 	"single_holder_events.py":          {symptom: `the repaired block has the event 'forged'`},

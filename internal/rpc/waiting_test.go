@@ -1,0 +1,92 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+)
+
+func TestWaitForRecheckEndsAtTheCommitTimeout(t *testing.T) {
+	node := startTestNode(t, 1, func(config *Config) { config.CommitTimeoutMs = 1 })
+	node.server.backend.Mempool, node.server.blocks.interpreter = blockedMempool{node.mempool, make(chan struct{}, 1)}, nil
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := node.comet.BroadcastTxCommit(ctx, []byte("a"))
+	require.ErrorContains(t, err, "-32000")
+}
+
+// blockedApplication is an external one that is busy with a block.
+type blockedApplication struct {
+	Application
+	entered chan struct{}
+}
+
+func (a blockedApplication) Query(ctx context.Context, _ *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	a.entered <- struct{}{}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestBusyApplicationLeavesWorkersAndConnectionsFree(t *testing.T) {
+	const waiterCount = 100
+	node := startTestNode(t, 1, func(config *Config) { config.MaxConnections, config.CommitTimeoutMs = 400, 600_000 })
+	node.commitEmptyBlocks(1)
+	entered := make(chan struct{}, 2*waiterCount+2)
+	node.server.backend.Mempool, node.server.blocks.interpreter = blockedMempool{node.mempool, entered}, nil
+	node.server.backend.Application = blockedApplication{node.server.backend.Application, entered}
+	for _, sendRequest := range []func() (any, error){
+		func() (any, error) { return node.comet.BroadcastTxSync(t.Context(), []byte("a")) },
+		func() (any, error) { return node.comet.ABCIQuery(t.Context(), "", nil) },
+	} {
+		failed := make(chan error, waiterCount+1)
+		for index := range waiterCount + 1 {
+			go func() {
+				_, err := sendRequest()
+				failed <- err
+			}()
+			select {
+			case <-entered:
+				require.Less(t, index, waiterCount)
+			case err := <-failed:
+				require.Equal(t, waiterCount, index, err)
+				require.ErrorContains(t, err, "-32000")
+			}
+		}
+		_, err := node.comet.Header(t.Context(), nil)
+		require.NoError(t, err)
+	}
+}
+
+func TestWaitingCommitOfIsolatedNodeGetsServerError(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.server.backend.Mempool = observedMempool{node.mempool, func() {
+		node.editStatus(func(status *Status) { status.IsHalted, status.MayBeIsolated = true, true })
+	}}
+	_, err := node.comet.BroadcastTxCommit(t.Context(), node.signTransfers(1)[0])
+	require.ErrorContains(t, err, "-32000")
+	require.ErrorContains(t, err, "may still commit")
+}
+
+func TestNonceUsedInGenesisIsNoFailure(t *testing.T) {
+	testChain, appState := newTestChain(t, 1), app.NewGenesisState()
+	appState.Accounts = []app.GenesisAccount{{Address: transaction.DeriveAddress(senderPublicKey), Balance: 1e9, Nonce: 1}}
+	var err error
+	testChain.Genesis.AppState, err = json.Marshal(appState)
+	require.NoError(t, err)
+	node := startNodeOfChain(t, testChain, vfs.NewMem())
+	node.commitEmptyBlocks(1)
+	entry := node.signTransfers(1)[0]
+	node.requireOutcome(entry, 0, rpcclient.StatusUnknown, "genesis")
+	_, err = client.New(node.url).Commit(t.Context(), entry)
+	require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+}

@@ -1,0 +1,19 @@
+# A slow or restoring external application broke the mempool's promises
+
+**Found by.** A model that wrote none of the code, testing the fixes for external applications. The first three and the 503 came from those fixes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A validator proposed a committed transaction after a snapshot restore | `CheckTx` waited for the restore, after the replay check | The check is repeated before the insertion | `TestCheckThatOverlapsASnapshotRestoreAdmitsNothing` |
+| Every block was empty | One recheck outlasted the proposer's wait | It waits up to 10 s for the first entry | `TestProposalWaitsForTheFirstRecheck` |
+| A restore dropped all accepted transactions | The skipped blocks may hold them | They go to the proposers with the height up to which they are checked. One whose filter covers the rest takes them | `TestProposerThatKnowsSkippedBlocksTakesPendingTransactions` |
+| Submissions waited a minute, and `status` got 503 | The wait for the recheck had no bound. Queries held a worker while the application was busy | It ends at the commit timeout. Checks and queries each take at most a quarter of the connections, and no worker | `TestWaitForRecheckEndsAtTheCommitTimeout`, `TestBusyApplicationLeavesWorkersAndConnectionsFree` |
+| One client's transactions committed out of order | The holder forwarded new ones to a proposer that lacked the backlog | Behind one that has outlasted a block, they wait for the origin's next resend | `TestNewTransactionDoesNotOvertakeABacklog` |
+| A refused orphan was retried without its predecessor | Each waited in proportion to its own age | A retry includes all earlier orphans | `TestRefusedOrphansAreRetriedOldestFirst` |
+
+**Cost.** With an external application, a transaction behind others waits up to one block longer. While the recheck of a backlog
+outlasts each block, the node refuses new transactions.
+
+**Still open.** If no proposer's filter covers the skipped blocks, after a restart or 65,536 commits, the transactions stay dropped
+(`test/known/snapshot_drops_accepted.py`). Proposing them anyway would execute twice those that had committed. The database of
+hashes cannot decide either, since it does not record which blocks it lacks.
