@@ -26,10 +26,15 @@ const (
 	recordHeaderBytes = 8
 	// compactionIntervalBlocks is how long the file keeps a transaction that has left the pool.
 	compactionIntervalBlocks = 16
+	// Once a block is overdueMargin late, the file takes all transactions and backups every haltSaveInterval. Beyond
+	// maxHaltSaveBytes, those writes would delay the next block.
+	overdueMargin    = time.Second
+	haltSaveInterval = 250 * time.Millisecond
+	maxHaltSaveBytes = 8 << 20
 )
 
-// pendingFile holds the accepted transactions that no peer may hold: at a shutdown all of them, and otherwise those
-// without a backup.
+// pendingFile holds the accepted transactions that no peer may hold: at a shutdown or in a halt all of them, and
+// otherwise those without a backup.
 type pendingFile struct {
 	// fileMutex is taken before Mempool.mutex.
 	fileMutex sync.Mutex
@@ -95,28 +100,47 @@ func (m *Mempool) LoadFile() error {
 	return nil
 }
 
+// savesEveryCopy reports whether the file must not rely on other nodes, which may fail unnoticed or together with this
+// one. It requires the mutex.
+func (m *Mempool) savesEveryCopy() bool {
+	isOverdue := !m.stallTime.IsZero() && time.Until(m.stallTime) < stallMargin-overdueMargin
+	return m.replication.isStopping.Load() || isOverdue && m.local.bytes+m.backups.bytes <= maxHaltSaveBytes
+}
+
+func (m *Mempool) saveDuringHalts(ctx context.Context) {
+	var savedSequence uint64
+	for platform.Sleep(ctx, haltSaveInterval) {
+		m.mutex.Lock()
+		if sequence := m.lastSequence + m.backups.lastSequence; sequence != savedSequence && m.savesEveryCopy() {
+			savedSequence = sequence
+			m.requestSave()
+		}
+		m.mutex.Unlock()
+	}
+}
+
 // encodeLocal returns the records of the local entries that need the file, and marks them as saved. Unless isRewrite
 // is set, it omits those that are saved already. It requires the mutex.
 func (m *Mempool) encodeLocal(isRewrite bool) []byte {
 	var transactions [][]byte
+	savesEveryCopy := m.savesEveryCopy()
 	for _, pending := range m.entries {
 		if !pending.isLocal || pending.isRemoved || pending.isSaved && !isRewrite {
 			continue
 		}
-		if pending.isSaved = !pending.hasBackup() || m.replication.isStopping.Load(); pending.isSaved {
+		if pending.isSaved = !pending.hasBackup() || savesEveryCopy; pending.isSaved {
 			transactions = append(transactions, pending.transaction)
 		}
 	}
 	return appendRecords(nil, m.height, transactions)
 }
 
-// encodeFile includes the backups at a shutdown, because their origins may have failed unnoticed.
 func (m *Mempool) encodeFile() []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var backups []*backup
 	for id, origin := range m.backups.origins {
-		if id == orphanOrigin || m.replication.isStopping.Load() {
+		if id == orphanOrigin || m.savesEveryCopy() {
 			backups = append(backups, origin.backups...)
 		}
 	}

@@ -128,6 +128,7 @@ func (m *Mempool) Run(ctx context.Context) error {
 	goroutines.Go(func() { m.checkInBackground(ctx) })
 	goroutines.Go(func() { m.repairBackups(ctx) })
 	goroutines.Go(func() { m.compactFile(ctx) })
+	goroutines.Go(func() { m.saveDuringHalts(ctx) })
 	goroutines.Go(func() { m.adoptInBackground(ctx) })
 	goroutines.Go(func() { m.maintainPrunedHashes(ctx) })
 	for {
