@@ -50,10 +50,12 @@ func TestClaimIsStoredOnlyOnMajorityThatIsNotLeaving(t *testing.T) {
 	require.False(t, isStored(0, 1))
 
 	read := f.newRead()
-	read.Replies = append(read.Replies, protocol.RecordReply{Index: 2})
+	read.Replies = append(read.Replies, protocol.RecordReply{Index: 2, Groups: read.Replies[0].Groups})
+	read.Replies[2].Groups[0].State = protocol.StateRestored
+	read.Replies[2].Groups[1].State = protocol.StateRestored
 	read.Replies[0].Pending, read.Replies[1].Pending, read.Replies[1].IsLeaving = pending, pending, true
 	require.EqualValues(t, protocol.NotStored, f.ComposeAttestation(read).Pending[0].AskedHeight)
-	read.Replies[2].Pending = pending
+	read.Replies[2] = protocol.RecordReply{Index: 2, Pending: pending}
 	require.EqualValues(t, protocol.NotStored, f.ComposeAttestation(read).Pending[0].AskedHeight,
 		"the claim does not admit the third replica, as just after a growth")
 }
