@@ -52,11 +52,22 @@ func publishFile(
 	return durable.SyncDirectory(vfs.Default, directory)
 }
 
-// ResolveLink returns the file that path names, or path if there is none yet. WriteFile would replace a symbolic link,
-// and leave its target stale.
+// ResolveLink returns the file that path names, even if that does not exist yet. WriteFile would replace a symbolic
+// link, and leave its target stale.
 func ResolveLink(path string) string {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		return target
+	const maxLinkCount = 40 // The kernel's limit.
+	for range maxLinkCount {
+		target, linkErr := os.Readlink(path)
+		directory, directoryErr := filepath.EvalSymlinks(filepath.Dir(path))
+		if linkErr != nil || directoryErr != nil {
+			break
+		}
+		if existing, err := filepath.EvalSymlinks(path); err == nil {
+			return existing
+		}
+		if path = target; !filepath.IsAbs(target) {
+			path = filepath.Join(directory, target)
+		}
 	}
 	return path
 }

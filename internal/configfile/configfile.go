@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 
@@ -113,17 +112,13 @@ func WriteTOML(path string, value any, mode os.FileMode) error {
 	return WriteFile(path, content, mode)
 }
 
-// WriteServiceTOML is WriteTOML for a file in a service's home. If root creates the file or its directory, each gets
-// the owner of its parent directory.
+// WriteServiceTOML is WriteTOML with the owners of WriteServiceFile.
 func WriteServiceTOML(path string, value any, mode os.FileMode) error {
 	content, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	if err := createServiceDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	return publishFile(path, content, mode, true, os.Rename)
+	return WriteServiceFile(path, content, mode)
 }
 
 // WriteJSON replaces path with the indented encoding of value, as WriteFile does.
