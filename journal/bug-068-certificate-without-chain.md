@@ -8,7 +8,10 @@
 
 **Fix:** An entry that is added for a private key which already has one is marked as reused, and needs a certificate that names its chain.
 
-**Tests:** `TestCertificateWithoutChainServesOnlyFirstChain`.
+2c8fdea wrote no such mark, so among its entries the first is derived: `key reuse` leaves an entry unactivated, and only the first release's
+`key generate` activates one at revision 1. If that does not decide, the certificate serves neither.
 
-**Cost and alternatives:** For entries that 2c8fdea reused, no file says which came first. Refusing both would stop signing at the upgrade,
-so the upgrade has a step that replaces such certificates.
+**Tests:** `TestCertificateWithoutChainServesOnlyFirstChain`, `TestCertificateWithoutChainServesNoEntryReusedInVersion2`.
+
+**Cost and alternatives:** In an undecided case such a node stops at the upgrade, so the upgrade has a step that replaces its certificate.
+Deciding by the other certificates of an entry was rejected: issuing one could then cut off a running node.

@@ -104,13 +104,13 @@ func (a *Admin) mergeChange(next *change) error {
 }
 
 func (c *change) markReusedKeys(current *registry.Registry) {
-	hasEntry := map[chain.PublicKey]bool{}
+	hasEntry, isReused := map[chain.PublicKey]bool{}, current.FindReusedKeys()
 	for _, key := range current.Keys {
 		hasEntry[key.PublicKey] = true
 	}
 	for id, key := range c.Keys {
-		existing, found := current.Keys[id]
-		key.Reused = existing.Reused || !found && hasEntry[key.PublicKey]
+		_, found := current.Keys[id]
+		key.Reused = isReused[id] || !found && hasEntry[key.PublicKey]
 		c.Keys[id] = key
 	}
 }

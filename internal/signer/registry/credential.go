@@ -75,7 +75,8 @@ func (r *Registry) ListNodeNames() map[protocol.KeyID][]string {
 		}
 	}
 	names := map[protocol.KeyID][]string{}
-	for id, key := range r.Keys {
+	for _, key := range r.ListKeys() {
+		id := key.ID()
 		for _, holder := range holders[key.PublicKey] {
 			if key.IsUsableBy(holder) {
 				names[id] = append(names[id], holder.Name)

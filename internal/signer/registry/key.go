@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -68,9 +67,14 @@ func (k Key) IsUsableBy(subject pki.Subject) bool {
 	return subject.MayUseKey(k.ChainID, k.PublicKey) && (subject.ChainID != "" || !k.Reused)
 }
 
-// ListKeys returns the keys that are not removed, ordered by name.
+// ListKeys returns the keys that are not removed, ordered by name, with Reused as FindReusedKeys derives it.
 func (r *Registry) ListKeys() []Key {
-	keys := slices.DeleteFunc(slices.Collect(maps.Values(r.Keys)), func(key Key) bool { return key.Removed })
+	keys, isReused := make([]Key, 0, len(r.Keys)), r.FindReusedKeys()
+	for id, key := range r.Keys {
+		if key.Reused = isReused[id]; !key.Removed {
+			keys = append(keys, key)
+		}
+	}
 	slices.SortFunc(keys, func(a, b Key) int {
 		// Shorter names first, so that key-2 precedes key-10.
 		return cmp.Or(
