@@ -6,8 +6,9 @@
 
 **Cause:** Only a replaced file kept its owner.
 
-**Fix:** An installed credential, and `config/signers` if it is new, get the owner of their parent directory.
+**Fix:** An installed credential, and each new directory above it, get the owner of their parent directory. So do the files of
+`signer restore`.
 
-**Test:** `TestRootInstallsCredentialForOwnerOfNodeHome`, which runs only as root.
+**Tests:** `TestRootInstallsCredentialForOwnerOfNodeHome` and `TestRootCreatesDirectoriesForOwnerOfVolume`, which run only as root.
 
-**Cost and limits:** If root also creates `config`, all of it belongs to root.
+**Cost:** None.

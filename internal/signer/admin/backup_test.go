@@ -15,6 +15,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 )
 
+const serviceUserID = 61000
+
 func (c *testCluster) requireBackupIsKept(archivePath, homePath string) {
 	expected, err := os.ReadFile(archivePath)
 	require.NoError(c.t, err)
@@ -58,7 +60,6 @@ func TestRootKeepsOwnerOfHome(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can write to the home of another user")
 	}
-	const serviceUserID = 61000
 	c := initTestCluster(t)
 	require.NoError(t, filepath.WalkDir(c.join("a"), func(path string, _ fs.DirEntry, _ error) error {
 		return os.Chown(path, serviceUserID, serviceUserID)
@@ -66,10 +67,7 @@ func TestRootKeepsOwnerOfHome(t *testing.T) {
 	c.generateKey("key")
 	require.NoError(t, openReplicaHome(t, c.admin, "a").ChangeSecret(c.secret))
 	for _, directory := range []string{"config", home.KeyDirectory} {
-		require.NoError(t, filepath.Walk(c.join("a", directory), func(path string, info fs.FileInfo, err error) error {
-			require.EqualValues(t, serviceUserID, info.Sys().(*syscall.Stat_t).Uid, path)
-			return err
-		}))
+		requireServiceOwner(t, c.join("a", directory))
 	}
 }
 
@@ -105,4 +103,44 @@ func TestRemovalRefusesBackupWithFormerPassphrase(t *testing.T) {
 	require.NoError(t, errors.Join(archive.SetComment("haltsafe-signer-backup/1"), archive.Close(), file.Close()))
 	_, err = c.admin.RemoveKeys(t.Context(), []string{"key"}, file.Name())
 	require.ErrorIs(t, err, keystore.ErrWrongSecret)
+}
+
+func TestBackupCreatesTargetOfDanglingSymbolicLink(t *testing.T) {
+	c := initTestCluster(t)
+	require.NoError(t, errors.Join(os.Symlink("second", c.join("first")), os.Symlink(c.join("target"), c.join("second"))))
+	require.NoError(t, c.admin.home.WriteBackup(c.join("first")))
+	require.FileExists(t, c.join("target"))
+}
+
+func TestDamagedReplicaKeyReplacesNoBackupAfterRotation(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	archivePath := c.writeBackup("w")
+	require.NoError(t, getError(c.admin.RotateCredential(t.Context(), "w", false)))
+	require.NoError(t, os.WriteFile(c.join("w", home.ReplicaKeyFile), []byte(c.key.PublicKey.String()), 0o600))
+	c.requireBackupIsKept(archivePath, c.join("w"))
+	require.NoError(t, os.Remove(c.join("w", "config/replica.pub")), "a home of an earlier release lacks this file")
+	c.requireBackupIsKept(archivePath, c.join("w"))
+
+	require.NoError(t, c.admin.ReplaceReplica(t.Context(), ReplicaSpec{Name: "w"}, c.join("new-w")))
+	require.NoError(t, openReplicaHome(t, c.admin, "new-w").WriteBackup(archivePath))
+}
+
+func TestRootCreatesDirectoriesForOwnerOfVolume(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can write to the volume of another user")
+	}
+	c, volume := initTestCluster(t), t.TempDir()
+	require.NoError(t, os.Chown(volume, serviceUserID, serviceUserID))
+	require.NoError(t, home.RestoreBackup(c.writeBackup("a"), volume, c.admin.options.ReadSecret))
+	c.generateKey("key")
+	require.NoError(t, c.issueCredential("node", "key").Install(filepath.Join(volume, "node")))
+	requireServiceOwner(t, volume)
+}
+
+func requireServiceOwner(t *testing.T, directory string) {
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		require.EqualValues(t, serviceUserID, info.Sys().(*syscall.Stat_t).Uid, path)
+		return err
+	}))
 }

@@ -118,9 +118,8 @@ func (h *Home) verifyConfiguration() error {
 		return nil
 	}
 	_, configErr := h.ReadConfig()
-	_, keyErr := h.ReadReplicaKey()
 	_, relayErr := h.readSignedRegistry()
-	return errors.Join(configErr, keyErr, relayErr)
+	return errors.Join(configErr, h.verifyReplicaKey(), relayErr)
 }
 
 func (h *Home) checkReplaceable(archivePath string, replacement Backup) error {
@@ -153,9 +152,9 @@ func (h *Home) checkSuccessor(existing, replacement Backup) error {
 		return fmt.Errorf("it is the backup of %v in cluster %q", credential.Subject, contents.Cluster.Name)
 	case contents.Credentials[own.Subject.Serial].Revoked:
 		return errors.New("it is newer than this home, whose certificate has been revoked")
-	case credential.Subject.Serial == own.Subject.Serial &&
+	case replacement[replicaPublicKeyFile] == nil &&
 		!bytes.Equal(bytes.TrimSpace(existing[ReplicaKeyFile]), bytes.TrimSpace(replacement[ReplicaKeyFile])):
-		return fmt.Errorf("it has another %s, so one of the two is damaged", ReplicaKeyFile)
+		return fmt.Errorf("it has another %s, so one of the two is damaged, or the replica was replaced", ReplicaKeyFile)
 	}
 	return nil
 }
@@ -241,7 +240,7 @@ func RestoreBackup(archivePath, homePath string, readSecret SecretReader) error 
 	}
 	home := &Home{Path: homePath}
 	for name, content := range backup {
-		if err := configfile.WriteFile(home.Join(name), content, 0o600); err != nil {
+		if err := configfile.WriteServiceFile(home.Join(name), content, 0o600); err != nil {
 			return err
 		}
 	}

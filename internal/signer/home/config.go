@@ -3,8 +3,10 @@ package home
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -53,7 +55,30 @@ func (h *Home) CreateReplicaKey(entropy io.Reader) error {
 	if _, err := io.ReadFull(entropy, seed); err != nil {
 		return fmt.Errorf("draw replica key: %w", err)
 	}
-	return configfile.WriteFile(h.Join(ReplicaKeyFile), []byte(base64.StdEncoding.EncodeToString(seed)+"\n"), 0o600)
+	return errors.Join(
+		configfile.WriteFile(h.Join(ReplicaKeyFile), []byte(base64.StdEncoding.EncodeToString(seed)+"\n"), 0o600),
+		configfile.WriteFile(h.Join(replicaPublicKeyFile), []byte(formatPublicKey(ed25519.NewKeyFromSeed(seed))+"\n"), 0o600),
+	)
+}
+
+func formatPublicKey(key ed25519.PrivateKey) string {
+	return base64.StdEncoding.EncodeToString(key[ed25519.SeedSize:])
+}
+
+// verifyReplicaKey compares the replica key with its public key, which a home of an earlier release lacks.
+func (h *Home) verifyReplicaKey() error {
+	key, err := h.ReadReplicaKey()
+	if err != nil {
+		return err
+	}
+	expected, err := configfile.ReadText(h.Join(replicaPublicKeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil && strings.TrimSpace(string(expected)) != formatPublicKey(key) {
+		return fmt.Errorf("%s does not match %s, so one of the two is damaged", h.Join(ReplicaKeyFile), replicaPublicKeyFile)
+	}
+	return err
 }
 
 // ReadReplicaKey returns the key that CreateReplicaKey wrote.

@@ -3,6 +3,7 @@
 //	config/signer.toml     local settings (replicas)
 //	config/credential.pem  TLS certificate and key
 //	config/replica.key     key that signs custody claims (replicas)
+//	config/replica.pub     its public key, by which a backup detects damage
 //	config/authority.age   certificate authority, encrypted (administrator)
 //	config/registry.json   this home's copy of the cluster's registry
 //	config/relayed.json    the registry as an administrator or a key holder last signed it (witness)
@@ -43,8 +44,9 @@ const (
 	DataDirectory    = "data"
 	JournalDirectory = "journal"
 
-	authorityFile      = "config/authority.age"
-	signedRegistryFile = "config/relayed.json"
+	replicaPublicKeyFile = "config/replica.pub"
+	authorityFile        = "config/authority.age"
+	signedRegistryFile   = "config/relayed.json"
 )
 
 // SecretReader supplies the secret that unlocks a key store. It is called at most once per Home,
@@ -61,6 +63,8 @@ type Home struct {
 	openKeyStore func() (*keystore.Store, error)
 	// privateKeys holds each keystore.PrivateKey that this process has read or written, by public key.
 	privateKeys sync.Map
+	// unreadableKeys holds the public keys that another process has stored under a later passphrase.
+	unreadableKeys sync.Map
 	// revokedSerials holds the revocations that this process enforces even if it cannot store them.
 	revokedSerials sync.Map
 }
@@ -192,8 +196,16 @@ func (h *Home) GetPrivateKey(publicKey chain.PublicKey) (keystore.PrivateKey, er
 	key, err := store.GetKey(getStoredName(publicKey))
 	if err == nil {
 		h.privateKeys.Store(publicKey, key)
+	} else if errors.Is(err, keystore.ErrSecretChanged) {
+		h.unreadableKeys.Store(publicKey, true)
+		err = errors.Join(err, keystore.ErrNotFound)
 	}
 	return key, err
+}
+
+func (h *Home) hasKey(publicKey chain.PublicKey) bool {
+	_, isUnreadable := h.unreadableKeys.Load(publicKey)
+	return !isUnreadable && keystore.HasKey(h.Join(KeyDirectory), getStoredName(publicKey))
 }
 
 // PreloadPrivateKeys decrypts keys on all cores. GetPrivateKey reports any failure.
@@ -221,5 +233,10 @@ func (h *Home) ChangeSecret(secret keystore.Secret) error {
 	if err != nil {
 		return err
 	}
+	unlock, err := h.lockConfiguration()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	return store.ChangeSecret(secret)
 }

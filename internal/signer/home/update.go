@@ -59,7 +59,7 @@ func (h *Home) ListMissingKeys() []chain.PublicKey {
 	}
 	var missing []chain.PublicKey
 	for publicKey := range h.GetRegistry().ListPublicKeys() {
-		if !keystore.HasKey(h.Join(KeyDirectory), getStoredName(publicKey)) {
+		if !h.hasKey(publicKey) {
 			missing = append(missing, publicKey)
 		}
 	}
@@ -117,10 +117,13 @@ func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored b
 		name := getStoredName(publicKey)
 		if isRegistered[publicKey] && !keystore.HasKey(h.Join(KeyDirectory), name) {
 			missing[name] = privateKey
+		} else if isRegistered[publicKey] && !h.hasKey(publicKey) {
+			h.cachePrivateKey(privateKey)
+			stored = true
 		}
 	}
 	if len(missing) == 0 {
-		return false, nil
+		return stored, nil
 	}
 	store, err := h.GetKeyStore()
 	if err != nil {
@@ -130,9 +133,14 @@ func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored b
 		return true, err // Some of the keys may have been stored.
 	}
 	for _, key := range missing {
-		h.privateKeys.Store(key.GetPublicKey(), key)
+		h.cachePrivateKey(key)
 	}
 	return true, nil
+}
+
+func (h *Home) cachePrivateKey(key keystore.PrivateKey) {
+	h.privateKeys.Store(key.GetPublicKey(), key)
+	h.unreadableKeys.Delete(key.GetPublicKey())
 }
 
 func (h *Home) deleteRemovedKeys(contents *registry.Registry) error {

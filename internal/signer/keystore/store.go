@@ -1,13 +1,15 @@
 // Package keystore keeps consensus keys encrypted at rest.
 //
 // A store is a directory of age files. identity.age holds the store's age
-// identity, encrypted with the operator's Secret; each NAME.key.age holds one
-// key, encrypted to that identity. Opening a store therefore stretches the
-// passphrase once, however many keys it has.
+// identities, one for each Secret that it has had, encrypted with the current
+// Secret; each NAME.key.age holds one key, encrypted to the identity that was
+// then the newest. Opening a store therefore stretches the passphrase once,
+// however many keys it has.
 package keystore
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/subtle"
 	"errors"
@@ -16,13 +18,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
@@ -44,15 +44,19 @@ var (
 	ErrNotFound = fs.ErrNotExist
 	// ErrWrongSecret reports that the data was encrypted with another secret.
 	ErrWrongSecret = errors.New("wrong passphrase or identity")
+	// ErrSecretChanged reports that ChangeSecret has added an identity since the store was opened.
+	ErrSecretChanged = errors.New("the passphrase has changed since this process read it")
 
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 )
 
 // Store is an unlocked key directory. It is safe for concurrent use.
 type Store struct {
-	directory string
-	identity  *age.HybridIdentity
-	readFile  func(path string) ([]byte, error)
+	directory  string
+	identities identityList
+	// identityDigest is the hash of the identity file at the time of opening.
+	identityDigest string
+	readFile       func(path string) ([]byte, error)
 }
 
 // Create makes an empty store in directory.
@@ -61,7 +65,7 @@ func Create(directory string, secret Secret) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("generate key store identity: %w", err)
 	}
-	ciphertext, err := secret.Encrypt([]byte(identity.String() + "\n"))
+	ciphertext, err := secret.Encrypt(identityList{identity}.encode())
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +78,7 @@ func Create(directory string, secret Secret) (*Store, error) {
 	if err := createPrivateFile(filepath.Join(directory, identityFileName), ciphertext); err != nil {
 		return nil, fmt.Errorf("create key store: %w", err)
 	}
-	return &Store{directory, identity, readPrivateFile}, nil
+	return &Store{directory, identityList{identity}, computeDigest(ciphertext), readPrivateFile}, nil
 }
 
 // Open unlocks the store in directory.
@@ -100,25 +104,29 @@ func OpenArchived(directory string, secret Secret, readFile func(path string) ([
 	if err != nil {
 		return nil, fmt.Errorf("unlock %s: %w", path, err)
 	}
-	identity, err := age.ParseHybridIdentity(strings.TrimSpace(string(plaintext)))
-	if err != nil {
+	identities := parseIdentities(plaintext)
+	if identities == nil {
 		return nil, fmt.Errorf("unlock %s: content is not an age identity", path)
 	}
-	return &Store{directory, identity, readFile}, nil
+	return &Store{directory, identities, computeDigest(ciphertext), readFile}, nil
 }
 
 // PutKeys durably stores each key under its name. Storing the same key again succeeds;
 // a different key under an existing name is ErrExists.
 func (s *Store) PutKeys(keys map[string]PrivateKey) error {
+	recipient, err := s.readRecipient()
+	if err != nil {
+		return err
+	}
 	var writers errgroup.Group
 	writers.SetLimit(maxConcurrentWrites)
 	for name, key := range keys {
-		writers.Go(func() error { return s.writeKey(name, key) })
+		writers.Go(func() error { return s.writeKey(name, key, recipient) })
 	}
 	return errors.Join(writers.Wait(), durable.SyncDirectory(vfs.Default, s.directory))
 }
 
-func (s *Store) writeKey(name string, key PrivateKey) error {
+func (s *Store) writeKey(name string, key PrivateKey, recipient age.Recipient) error {
 	path, err := s.getKeyPath(name)
 	if err != nil {
 		return err
@@ -129,7 +137,7 @@ func (s *Store) writeKey(name string, key PrivateKey) error {
 	}
 	plaintext := append(formatKeyHeader(name, key.HasSeed()), key.GetSecret()...)
 	defer clear(plaintext)
-	ciphertext, err := s.GetSecret().Encrypt(plaintext)
+	ciphertext, err := Secret{recipient: recipient}.Encrypt(plaintext)
 	if err != nil {
 		return err
 	}
@@ -153,6 +161,9 @@ func (s *Store) GetKey(name string) (PrivateKey, error) {
 		return nil, err
 	}
 	plaintext, err := s.GetSecret().Decrypt(ciphertext)
+	if errors.Is(err, ErrWrongSecret) {
+		err = cmp.Or(s.checkSecretIsCurrent(), err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decrypt %s: %w", path, err)
 	}
@@ -173,16 +184,7 @@ func formatKeyHeader(name string, hasSeed bool) []byte {
 }
 
 // GetSecret returns the secret with which the store encrypts its keys.
-func (s *Store) GetSecret() Secret { return Secret{s.identity, s.identity.Recipient()} }
-
-// ChangeSecret atomically makes secret the only one that opens the store.
-func (s *Store) ChangeSecret(secret Secret) error {
-	ciphertext, err := secret.Encrypt([]byte(s.identity.String() + "\n"))
-	if err != nil {
-		return err
-	}
-	return configfile.WriteFile(filepath.Join(s.directory, identityFileName), ciphertext, 0o600)
-}
+func (s *Store) GetSecret() Secret { return Secret{s.identities, s.identities[0].Recipient()} }
 
 // DeleteKey durably removes the key called name from the store in directory, if it exists.
 func DeleteKey(directory, name string) error {

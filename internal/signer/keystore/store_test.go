@@ -82,7 +82,7 @@ func TestPassphraseUnlocksStore(t *testing.T) {
 
 func TestSecretFileVariants(t *testing.T) {
 	store, _ := createStore(t)
-	for _, text := range []string{"pass phrase", "# created by age-keygen\n" + store.identity.String()} {
+	for _, text := range []string{"pass phrase", "# created by age-keygen\n" + store.identities[0].String()} {
 		expected, err := readSecretFrom(t, text)
 		require.NoError(t, err)
 		utf16 := "\xff\xfe" + strings.Join(strings.Split(text+"\r\n", ""), "\x00") + "\x00"
