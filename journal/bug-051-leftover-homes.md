@@ -10,7 +10,10 @@ status deleted a signing key.
 **Fix:** Commands with guards never use stopped homes. The others stop doing so for good once the admin home has reached a replica that runs
 from another host or path, and say so when they do.
 
-**Tests:** `TestCommandsWithoutRouteLeaveLeftoverHomesAlone`.
+An admin home that has never reached a replica cannot know of copies. So it uses stopped homes only if every address refuses the connection,
+or with `--offline`.
 
-**Cost and alternatives:** `remove`, `revoke`, `rotate` and `detach` need a running cluster. An admin home that has never reached a replica
-cannot know of copies. Probing the logs' locks was rejected, because it races with a starting replica.
+**Tests:** `TestCommandsWithoutRouteLeaveLeftoverHomesAlone`, `TestStoppedHomesWithoutRouteNeedOfflineStatement`.
+
+**Cost and alternatives:** `remove`, `revoke`, `rotate` and `detach` need a running cluster. Copies that are all stopped learn a change from the
+next command. Probing the logs' locks was rejected, because it races with a starting replica.

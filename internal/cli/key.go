@@ -40,7 +40,7 @@ func newKeyGenerateCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	asJSON := addJSONFlag(command)
-	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+	setOfflineAction(command, func(cluster *admin.Admin, names []string) error {
 		var specs []admin.KeySpec
 		for _, spec.Name = range names {
 			specs = append(specs, spec)

@@ -24,7 +24,7 @@ func newKeyMigrateCommand() *cobra.Command {
 		Example: "  haltsafe key migrate --home old/admin --to new/admin --prepare --credentials nodes\n" +
 			"  haltsafe key migrate --home old/admin --to new/admin",
 	}
-	setKeyMoveAction(command, admin.PrepareMigration, admin.MigrateKeys)
+	setKeyMoveAction(command, &admin.MigrateOptions{}, admin.PrepareMigration, admin.MigrateKeys)
 	cobra.CheckErr(command.MarkFlagRequired("to"))
 	return command
 }
@@ -32,6 +32,7 @@ func newKeyMigrateCommand() *cobra.Command {
 // setKeyMoveAction gives command the flags and the steps that a migration and a recovery share.
 func setKeyMoveAction(
 	command *cobra.Command,
+	flags *admin.MigrateOptions,
 	prepare func(ctx context.Context, source, target *admin.Admin, options admin.MigrateOptions) ([]registry.Key, error),
 	move func(ctx context.Context, source, target *admin.Admin, options admin.MigrateOptions) error,
 ) {
@@ -53,18 +54,18 @@ func setKeyMoveAction(
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
-		options := admin.MigrateOptions{Keys: names, ReportProgress: func(waiting map[string]string) {
+		options := *flags
+		options.Keys = names
+		options.ReportProgress = func(waiting map[string]string) {
 			fmt.Fprintln(command.ErrOrStderr(), "Waiting:", admin.DescribeWaiting(waiting))
-		}}
+		}
 		// move prepares the keys itself, so only credentials need that done before it.
 		var keys []registry.Key
 		if prepareOnly || credentialDirectory != "" {
 			keys, err = prepare(ctx, source, target, options)
 		}
 		if err == nil && credentialDirectory != "" {
-			err = installNodeCredentials(command, target, source.ListNodes(keys), func(node string) string {
-				return filepath.Join(credentialDirectory, node)
-			})
+			err = installTargetCredentials(command, source, target, keys, credentialDirectory)
 		}
 		outcome := "holds"
 		if err == nil && !prepareOnly {
@@ -86,4 +87,17 @@ func setKeyMoveAction(
 			"write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
 	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "give up after this long")
+}
+
+func installTargetCredentials(
+	command *cobra.Command, source, target *admin.Admin, keys []registry.Key, directory string,
+) error {
+	nodes, omitted := source.ListNodes(command.Context(), keys)
+	for _, node := range omitted {
+		fmt.Fprintf(command.ErrOrStderr(), "Node %s gets no credential for key %s, because a later one has its name. "+
+			"If it still uses that key, run `haltsafe signer credential issue`.\n", node.Name, node.Key)
+	}
+	return installNodeCredentials(command, target, nodes, func(node string) string {
+		return filepath.Join(directory, node)
+	})
 }

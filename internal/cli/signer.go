@@ -51,11 +51,21 @@ func newSignerOptions(confirm bool) admin.Options {
 	}
 }
 
+const adminHomeUsage = "admin home of the cluster, DIR/admin"
+
 type adminAction func(cluster *admin.Admin, arguments []string) error
 
 // setAdminAction adds --home to command, and makes it run action on that admin home.
 func setAdminAction(command *cobra.Command, action adminAction) {
-	setHomeAction(command, "admin home of the cluster, DIR/admin", newSignerOptions(false), action)
+	setHomeAction(command, adminHomeUsage, new(newSignerOptions(false)), action)
+}
+
+// setOfflineAction is setAdminAction for a command that can also change stopped homes beside the admin home.
+func setOfflineAction(command *cobra.Command, action adminAction) {
+	options := newSignerOptions(false)
+	command.Flags().BoolVar(&options.IsOffline, "offline", false,
+		"state that the homes beside the admin home have no copy, if their addresses are unreachable")
+	setHomeAction(command, adminHomeUsage, &options, action)
 }
 
 // setReadOnlyAction is setAdminAction for a command that an observer may run, and that the journal does not record.
@@ -63,10 +73,10 @@ func setReadOnlyAction(command *cobra.Command, action adminAction) {
 	options := newSignerOptions(false)
 	options.IsReadOnly = true
 	options.Invocation = control.Invocation{}
-	setHomeAction(command, "any home of the cluster: DIR/admin, an observer's or a replica's", options, action)
+	setHomeAction(command, "any home of the cluster: DIR/admin, an observer's or a replica's", &options, action)
 }
 
-func setHomeAction(command *cobra.Command, usage string, options admin.Options, action adminAction) {
+func setHomeAction(command *cobra.Command, usage string, options *admin.Options, action adminAction) {
 	var homePath string
 	addRequiredFlag(command, &homePath, "home", usage)
 	options.ReportOfflineChange = sync.OnceFunc(func() {
@@ -74,7 +84,7 @@ func setHomeAction(command *cobra.Command, usage string, options admin.Options, 
 			"No replica answers, so this changed the stopped homes beside the admin home, and no copy of them.")
 	})
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := admin.Open(homePath, options)
+		cluster, err := admin.Open(homePath, *options)
 		if err != nil {
 			return err
 		}
@@ -154,7 +164,7 @@ func newSignerSetOperatorCommand() *cobra.Command {
 		Example: "  haltsafe signer set-operator jisoo --home cluster/admin",
 		Args:    cobra.ExactArgs(1),
 	}
-	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+	setOfflineAction(command, func(cluster *admin.Admin, names []string) error {
 		return cluster.SetOperator(command.Context(), names[0])
 	})
 	return command

@@ -20,7 +20,7 @@ func newSignerAttachCommand() *cobra.Command {
 			"    --privval tcp://10.0.1.6:26659 --rpc http://10.0.1.6:26657",
 		Args: cobra.NoArgs,
 	}
-	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+	setOfflineAction(command, func(cluster *admin.Admin, _ []string) error {
 		if err := cluster.Attach(command.Context(), spec); err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ func newCredentialIssueCommand() *cobra.Command {
 			namePlaceholder + "'",
 		Args: cobra.MinimumNArgs(1),
 	}
-	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
+	setOfflineAction(command, func(cluster *admin.Admin, arguments []string) error {
 		if len(arguments) > 1 && !strings.Contains(nodeHome, namePlaceholder) {
 			return fmt.Errorf("--node-home is %q for %d nodes, expected a path with %s", nodeHome, len(arguments),
 				namePlaceholder)
@@ -210,7 +210,7 @@ func newCredentialObserverCommand() *cobra.Command {
 		Example: "  haltsafe signer credential observer on-call --home cluster/admin --output on-call",
 		Args:    cobra.ExactArgs(1),
 	}
-	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+	setOfflineAction(command, func(cluster *admin.Admin, names []string) error {
 		return cluster.CreateObserverHome(command.Context(), names[0], output)
 	})
 	addRequiredFlag(command, &output, "output", "directory for the new home")

@@ -29,7 +29,7 @@ func newSignerPinCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	mayStopSigning := addStopSigningFlag(command)
-	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+	setOfflineAction(command, func(cluster *admin.Admin, _ []string) error {
 		genesis, err := node.FetchGenesis(command.Context(), genesisSource)
 		if err != nil {
 			return err

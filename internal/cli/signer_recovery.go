@@ -7,6 +7,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
 )
 
 func newSignerReplaceCommand() *cobra.Command {
@@ -24,6 +25,11 @@ func newSignerReplaceCommand() *cobra.Command {
 		spec.Name = arguments[0]
 		if err := cluster.ReplaceReplica(command.Context(), spec, output); err != nil {
 			return err
+		}
+		if home.CheckEmpty(output) == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Completed the earlier replacement, whose home has left %s and stays valid.\n"+
+				"Only if that home is lost or stolen, run this command again to revoke it and write another.\n", output)
+			return nil
 		}
 		fmt.Fprintf(
 			command.OutOrStdout(),
@@ -46,7 +52,10 @@ func newSignerRecoverCommand() *cobra.Command {
 			"own keys back, or the named ones from any cluster. The command returns when they sign, and can be repeated.",
 		Example: "  haltsafe signer recover --home lost/admin --to new/admin --credentials nodes",
 	}
-	setKeyMoveAction(command, admin.PrepareRecovery, admin.RecoverKeys)
+	var options admin.MigrateOptions
+	command.Flags().BoolVar(&options.HasNoOtherSigner, "no-other-signer", false,
+		"state that no signer has the named keys any more, if they were exported or this home cannot see their removal")
+	setKeyMoveAction(command, &options, admin.PrepareRecovery, admin.RecoverKeys)
 	return command
 }
 

@@ -26,6 +26,8 @@ type Options struct {
 	Invocation control.Invocation
 	// IsReadOnly admits the home of an observer or a witness.
 	IsReadOnly bool
+	// IsOffline states that no copy of the homes beside the admin home runs at an address that does not answer.
+	IsOffline bool
 	// ReportOfflineChange, if set, is called after a change has been written to stopped homes beside the admin home.
 	ReportOfflineChange func()
 }

@@ -22,6 +22,8 @@ const bundleFormatVersion = 1
 type MigrateOptions struct {
 	// Keys are names. Empty means every key of the source.
 	Keys []string
+	// HasNoOtherSigner is the statement that lets a recovery take Keys although they may be in use elsewhere.
+	HasNoOtherSigner bool
 	// BundleDirectory, if set, receives NAME.json for each key that is handed over during a halt.
 	BundleDirectory string
 	// ReportProgress, if set, is called on each change, with what each unfinished key is waiting for.

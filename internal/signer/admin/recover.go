@@ -18,9 +18,9 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 	if cluster.ID == target.GetRegistry().Cluster.ID {
 		return lost.findKeys(options.Keys)
 	}
-	areRemoved, err := lost.checkRemovedKeys(ctx, options.Keys)
+	areRemoved, err := lost.checkRemovedKeys(ctx, options)
 	if err == nil && !areRemoved {
-		err = lost.checkMajorityIsLost(ctx)
+		err = lost.checkMajorityIsLost(ctx, options.HasNoOtherSigner)
 	}
 	if err != nil {
 		return nil, err
@@ -33,13 +33,14 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 		// The cluster that it went to may be lost too. If not, the lease keeps the two apart.
 		isNamedAgain := key.Export != nil && len(options.Keys) > 0 && !key.Export.Destination.IsZero()
 		return key.Export != nil && key.Export.Destination != target.GetRegistry().Cluster.ID && !isNamedAgain
-	}); index >= 0 {
-		return nil, fmt.Errorf("key %q had already left cluster %q: name the keys to recover", keys[index].Name, cluster.Name)
+	}); index >= 0 && !options.HasNoOtherSigner {
+		return nil, fmt.Errorf("key %q had already left cluster %q: name the keys to recover; %s",
+			keys[index].Name, cluster.Name, exportedKeyRemedy)
 	}
 	return copyKeys(ctx, lost, target, options, false)
 }
 
-func (a *Admin) checkMajorityIsLost(ctx context.Context) error {
+func (a *Admin) checkMajorityIsLost(ctx context.Context, hasNoOtherSigner bool) error {
 	all, name := a.synchronize(ctx, noKeys), a.GetRegistry().Cluster.Name
 	if all.checkMajority() == nil {
 		return fmt.Errorf("a majority of cluster %q is running: use `haltsafe key migrate`", name)
@@ -50,9 +51,10 @@ func (a *Admin) checkMajorityIsLost(ctx context.Context) error {
 			runningCount++
 		}
 	}
-	if protocol.IsMajority(runningCount, len(all)) {
+	if protocol.IsMajority(runningCount, len(all)) && !hasNoOtherSigner {
 		return fmt.Errorf("a majority of cluster %q is running, but refuses this home: "+
-			"use `haltsafe key migrate` with the current admin home, or a key holder's", name)
+			"use `haltsafe key migrate` with the current admin home, or a key holder's; "+
+			"if that says that the keys were removed, name them here and add --no-other-signer", name)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,9 @@ const holderIndex, witnessIndex = 0, 2
 
 type refusingNetwork struct{ platform.Network }
 
-func (refusingNetwork) Dial(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
+func (refusingNetwork) Dial(context.Context, string) (net.Conn, error) {
+	return nil, syscall.ECONNREFUSED
+}
 
 // newAdminWithKey returns the admin home of a cluster that never runs.
 func newAdminWithKey(t *testing.T) (*Admin, registry.Key) {

@@ -11,6 +11,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
+const exportedKeyRemedy = "if no signer has that key any more, name it and add --no-other-signer"
+
 // RemoveKeys deletes private keys from the admin home and from every replica. Their protection records stay. A key
 // that may still be needed must be in the backup at backupPath. It returns the key holders that did not answer,
 // which delete the keys when they reconnect. It can be repeated.
@@ -74,7 +76,11 @@ func (a *Admin) openBackup(path string) (hasKey func(chain.PublicKey) bool, err 
 
 // checkRemovedKeys reports whether the replicas have removed the named keys, which this home still holds because it
 // was restored from the backup of `key remove`. It does not store their registry, which would delete the keys here.
-func (a *Admin) checkRemovedKeys(ctx context.Context, names []string) (areRemoved bool, err error) {
+func (a *Admin) checkRemovedKeys(ctx context.Context, options MigrateOptions) (areRemoved bool, err error) {
+	names := options.Keys
+	if len(names) == 0 && options.HasNoOtherSigner {
+		return false, errors.New("--no-other-signer needs the name of each key that it covers")
+	}
 	if len(names) == 0 {
 		return false, nil
 	}
@@ -86,8 +92,9 @@ func (a *Admin) checkRemovedKeys(ctx context.Context, names []string) (areRemove
 		if err != nil || !current.Removed {
 			continue
 		}
-		if current.Export != nil {
-			return false, fmt.Errorf("key %q had left the cluster before its removal: take it from its next signer", key.Name)
+		if current.Export != nil && !options.HasNoOtherSigner {
+			return false, fmt.Errorf("key %q had left the cluster before its removal: take it from its next signer; %s",
+				key.Name, exportedKeyRemedy)
 		}
 		removedCount++
 	}

@@ -134,3 +134,35 @@ func TestDetachmentKeepsLastNodeThatIsUnobserved(t *testing.T) {
 	all[1] = reply{err: errors.New("connection refused")}
 	require.ErrorContains(t, checkDetachment(key, contents, all, removed), "last connected node", "its replica is down")
 }
+
+func TestStatementRecoversRemovedKey(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*testCluster) error{
+		"after a rotation": func(c *testCluster) error {
+			return getError(c.admin.RotateCredential(c.t.Context(), DirectoryName, false))
+		},
+		"after an export": func(c *testCluster) error {
+			return getError(c.admin.ExportKey(c.t.Context(), "removed", func(KeyImport) error { return nil }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, target := startTestCluster(t), startTestCluster(t)
+			key := c.generateKey("removed")
+			recoverKey := func(restored *Admin, hasNoOtherSigner bool) error {
+				options := MigrateOptions{Keys: []string{key.Name}, HasNoOtherSigner: hasNoOtherSigner}
+				return getError(PrepareRecovery(t.Context(), restored, target.admin, options))
+			}
+			earlier := c.openHome(c.copyHome(DirectoryName))
+			require.ErrorContains(t, recoverKey(earlier, true), "is running", "the replicas show that the statement is false")
+			require.NoError(t, change(c))
+			later := c.openHome(c.copyHome(DirectoryName))
+			require.NoError(t, getError(c.admin.RemoveKeys(t.Context(), []string{key.Name}, c.writeBackup(DirectoryName))))
+
+			require.ErrorContains(t, recoverKey(earlier, false), "--no-other-signer")
+			require.NoError(t, recoverKey(earlier, true))
+			require.NoError(t, getError(target.admin.home.GetPrivateKey(key.PublicKey)))
+			require.NoError(t, recoverKey(later, true))
+		})
+	}
+}

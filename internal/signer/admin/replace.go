@@ -5,18 +5,34 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// undeliveredMarker exists in a successor's home while a running replica lacks the replacement.
-const undeliveredMarker = ".haltsafe-undelivered"
+// undeliveredReplacement is stored in the admin home while a running replica lacks a replacement. The successor's home
+// may have moved to its machine when the command is repeated.
+type undeliveredReplacement struct {
+	Serial string `json:"serial"`
+	Path   string `json:"path"`
+}
+
+func (a *Admin) getUndeliveredPath(replica string) string {
+	return a.home.Join("config/.undelivered-" + replica)
+}
 
 // ReplaceReplica writes a new home for a lost replica to path, and revokes the old one's certificates. An empty
 // spec.Address keeps the address. The new home has no log, so it starts fenced. One running replica is enough.
+// A repetition after errPartialDelivery completes the delivery, and writes no home.
 func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path string) error {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
 	ctx, unlock, err := a.lockAuthority(ctx)
 	if err != nil {
 		return err
@@ -30,11 +46,11 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 		}
 		return nil
 	}
-	if existing := a.openUndeliveredHome(spec, path); existing != nil && status.HasAnswer() {
+	if a.isUndelivered(spec, absolutePath) && status.HasAnswer() {
 		if _, err := a.deliverRegistry(ctx, checkQuorum); err != nil {
 			return err
 		}
-		return os.Remove(existing.Join(undeliveredMarker))
+		return os.Remove(a.getUndeliveredPath(spec.Name))
 	}
 	next, err := a.planReplacement(spec, status)
 	if err != nil {
@@ -51,30 +67,26 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 		return err
 	}
 	// A fault of the third replica must not withhold the successor, which may be needed to repair it.
-	if _, err = a.deliverRegistry(ctx, checkQuorum); errors.Is(err, errPartialDelivery) {
-		markerErr := os.WriteFile(replicaHome.Join(undeliveredMarker), nil, 0o600)
-		err = fmt.Errorf("%s can be started, but %w", path, errors.Join(err, markerErr))
-	} else if err != nil {
-		return fmt.Errorf("%s is incomplete, so repeat the command: %w", path, err)
+	_, deliveryErr := a.deliverRegistry(ctx, checkQuorum)
+	if ignorePartialDelivery(deliveryErr) != nil {
+		return fmt.Errorf("%s is incomplete, so repeat the command: %w", path, deliveryErr)
 	}
-	return errors.Join(replicaHome.Complete(), err)
+	if err := replicaHome.Complete(); err != nil || deliveryErr == nil {
+		return err
+	}
+	marker := protocol.EncodeJSON(undeliveredReplacement{replicaHome.GetCredential().Subject.Serial, absolutePath})
+	markerErr := configfile.WriteServiceFile(a.getUndeliveredPath(spec.Name), marker, 0o600)
+	return fmt.Errorf("%s can be started, but %w", path, errors.Join(deliveryErr, markerErr))
 }
 
-// openUndeliveredHome returns the home at path if ReplaceReplica with spec has written it and then failed, or nil.
-func (a *Admin) openUndeliveredHome(spec ReplicaSpec, path string) *home.Home {
-	existing, err := home.Open(path, nil)
-	if err != nil {
-		return nil
-	}
-	current, subject := a.GetRegistry(), existing.GetCredential().Subject
-	index, memberErr := current.Cluster.FindMember(spec.Name)
-	_, markerErr := os.Stat(existing.Join(undeliveredMarker))
-	entry := current.Credentials[subject.Serial]
-	if memberErr != nil || markerErr != nil || subject.Name != spec.Name || !entry.Equal(subject) || entry.Revoked ||
-		spec.Address != "" && spec.Address != current.Cluster.Members[index].Address {
-		return nil
-	}
-	return existing
+// isUndelivered reports whether ReplaceReplica with these arguments has written the current successor, and then failed.
+func (a *Admin) isUndelivered(spec ReplicaSpec, absolutePath string) bool {
+	var marker undeliveredReplacement
+	current := a.GetRegistry()
+	index, err := current.Cluster.FindMember(spec.Name)
+	return err == nil && configfile.ReadJSON(a.getUndeliveredPath(spec.Name), &marker) == nil &&
+		marker.Path == absolutePath && !current.Credentials[marker.Serial].Revoked &&
+		(spec.Address == "" || spec.Address == current.Cluster.Members[index].Address)
 }
 
 func (a *Admin) planReplacement(spec ReplicaSpec, status Status) (*change, error) {

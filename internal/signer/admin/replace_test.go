@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +46,21 @@ func TestReplacementNamesReplicaThatLacksIt(t *testing.T) {
 	repair()
 	require.NoError(t, c.admin.ReplaceReplica(t.Context(), ReplicaSpec{Name: "b"}, c.join("new-b")))
 	c.waitUntilReady()
+}
+
+func TestRepeatedReplacementKeepsSuccessorThatHasMoved(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	replaceReplica := func() error { return c.admin.ReplaceReplica(t.Context(), ReplicaSpec{Name: "b"}, c.join("new-b")) }
+	c.stopReplicas("b")
+	repair := c.failDisk("w")
+	require.ErrorIs(t, replaceReplica(), errPartialDelivery)
+	require.NoError(t, os.Rename(c.join("new-b"), c.join("moved-b")))
+	repair()
+	successor := c.openHome(c.join("moved-b")).home.GetCredential().Subject
+	require.NoError(t, replaceReplica())
+	require.NoError(t, c.readRegistry("w").CheckCertificate(successor))
+
+	require.NoError(t, replaceReplica())
+	require.ErrorContains(t, c.readRegistry("w").CheckCertificate(successor), "is revoked")
 }

@@ -215,8 +215,21 @@ func TestNodeIsListedOnlyForItsLatestKey(t *testing.T) {
 	c.issueCredential("primary", "former")
 	c.issueCredential("standby", "former")
 	c.issueCredential("primary", "rotated")
-	require.Equal(t, []NodeSpec{{"primary", "rotated"}, {"standby", "former"}},
-		c.admin.ListNodes([]registry.Key{rotated, former}))
+	nodes, _ := c.admin.ListNodes(t.Context(), []registry.Key{rotated, former})
+	require.Equal(t, []NodeSpec{{"primary", "rotated"}, {"standby", "former"}}, nodes)
+}
+
+func TestNodeIsListedDespiteSameNameOnAnotherChain(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	require.NoError(t, getError(c.admin.GenerateKeys(t.Context(), []KeySpec{{Name: "other", ChainID: "demo-2"}})))
+	require.NoError(t, c.connectNode(t.Context(), c.issueCredential("primary", "key"), "a", "a"))
+	c.issueCredential("standby", "key")
+	c.issueCredential("primary", "other")
+	c.issueCredential("standby", "other")
+	nodes, omitted := c.admin.ListNodes(t.Context(), []registry.Key{c.key})
+	require.Equal(t, []NodeSpec{{"primary", "key"}}, nodes)
+	require.Equal(t, []NodeSpec{{"standby", "key"}}, omitted)
 }
 
 func TestCommandsWithoutRouteLeaveLeftoverHomesAlone(t *testing.T) {

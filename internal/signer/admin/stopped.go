@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,12 +50,34 @@ func (a *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error
 		}
 		stopped = append(stopped, stoppedReplica{replicaHome, log, recovery.Records})
 	}
-	// The homes may be leftovers of copies that run elsewhere.
-	if len(stopped) < len(cluster.Members) || a.sendCommands(ctx, nil, noKeys).countReachable() > 0 {
+	if len(stopped) < len(cluster.Members) {
 		stopped.unlock()
 		return nil, nil
 	}
+	if hasCopy, err := a.hasRunningCopy(ctx); hasCopy || err != nil {
+		stopped.unlock()
+		return nil, err
+	}
 	return stopped, nil
+}
+
+// hasRunningCopy reports whether the stopped homes are leftovers. Only a refused connection shows that no copy runs.
+func (a *Admin) hasRunningCopy(ctx context.Context) (bool, error) {
+	var errs []error
+	all := a.sendCommands(ctx, nil, noKeys)
+	for index, reply := range all {
+		if all.isRunning(index) {
+			return true, nil
+		}
+		if !a.options.IsOffline && !errors.Is(reply.err, syscall.ECONNREFUSED) {
+			errs = append(errs, reply.err)
+		}
+	}
+	if len(errs) == 0 {
+		return false, nil
+	}
+	return false, fmt.Errorf("copies of the stopped homes beside %s may be running, so nothing was changed: "+
+		"restore the route or, if no home has been copied, add --offline\n%w", a.home.Path, errors.Join(errs...))
 }
 
 func (r stoppedReplicas) unlock() {

@@ -74,6 +74,7 @@ func (g *generator) writeCluster(ctx context.Context, name string, replicas, nod
 	environment := platform.NewProduction()
 	environment.Network = offlineNetwork{environment.Network}
 	administrator, err := admin.InitCluster(g.Directory.GetClusterPath(name), spec, admin.Options{
+		IsOffline:   true,
 		Environment: environment, ReadSecret: func() (keystore.Secret, error) { return g.secret, nil },
 	})
 	if err != nil {

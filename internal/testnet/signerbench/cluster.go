@@ -121,6 +121,7 @@ func (d *deployment) initCluster(sites *topology) (*admin.Admin, error) {
 		})
 	}
 	return admin.InitCluster(d.directory, spec, admin.Options{
+		IsOffline:   true,
 		Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return secret, nil },
 	})
 }

@@ -1,0 +1,14 @@
+# A repeated `signer replace` revoked the running successor
+
+**Found by:** a model that wrote none of the code, checking the fixes of the commands.
+
+**Symptom:** The command asked to be repeated. Once its home had moved, the repetition wrote another, and the cluster lost its spare
+replica.
+
+**Cause:** The marker of the unfinished delivery was in the home that moved.
+
+**Fix:** The admin home keeps the serial and the output path. A repetition with that path only delivers, and says so.
+
+**Tests:** `TestRepeatedReplacementKeepsSuccessorThatHasMoved`.
+
+**Cost and alternatives:** If that successor is lost before any repetition, its replacement needs another `--output`, or two runs.
