@@ -8,7 +8,7 @@ without a lease claimed at the same height. The test had been given an exemption
 **Fix.** An election comes first (`lease/election.go`, modeled in `spec/lease.pml`). Its votes are byte-identical for all
 copies: the timestamp and the choice of nil come from verified commits. Each epoch votes at one height of each pair, and
 drops out on a vote at the other. After 20 votes the survivor claims with its tag, at a height that has no election vote. A
-lease now starts two heights after its commit. The last holder needs no election for 55 heights, because none can end
+lease now starts two heights after its commit. The last holder needs no election for 50 heights, because none can end
 sooner.
 
 **Tests.** `signer/lease` `TestOneOfSeveralCopiesWinsTheElection`, `TestCopyDoesNotVoteBesideResumeAfterStall`. Every test
@@ -24,7 +24,7 @@ blocks, and at most 248. The tests that asserted the old length were changed to 
 | A claim waits for the operator | Rejected: no automatic recovery, and two imports are two statements |
 | Tagged claims at heights that the tag chooses | Rejected: one in n still collides |
 | A loser stops | Rejected: two rivals can eliminate each other. Only the first vote of a pair counts instead |
-| Ten commits without a vote restart the count, and a vote needs the latest commit | Failed on real nodes that precommit nil at about half of the heights: no lease in 249 blocks. The count now survives a gap, the kind changes after two missed pairs, and a node may lag three blocks |
+| Ten commits without a vote restart the count, and a vote needs the latest commit | Failed on real nodes that precommit nil at about half of the heights: no lease in 249 blocks. The count now survives a gap, and a node may lag three blocks |
 | A tag in the signature's nonce, over an identical message | Not built. It would keep the 12 to 16 blocks, but still gives one slot two signatures |
 | A timestamp before the block's | Rejected: CometBFT's median takes the earlier of two, which can make the next block invalid |
 

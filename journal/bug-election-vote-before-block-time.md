@@ -1,6 +1,6 @@
 # An election vote's timestamp could precede its block's
 
-**Found by:** a model that wrote none of the code, reading the election.
+**Found by:** a model that wrote none of the code, reading the election. Another then halted v0.37 and v1.0 with it.
 
 **Symptom:** After an interval of over 30 s the vote was older than its block. With four validators of power 1 and a
 commit of three, CometBFT takes the earliest timestamp as the next block's time, and that block is invalid.

@@ -27,7 +27,8 @@ const (
 	repairTimeout = 3 * time.Minute
 	moveTimeout   = 2 * time.Minute
 	// maxElectionBlockCount covers an election in which the nodes get many blocks too late to precommit them.
-	maxElectionBlockCount = 250
+	// It usually takes 110 to 200.
+	maxElectionBlockCount = 350
 )
 
 var (

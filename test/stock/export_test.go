@@ -38,6 +38,8 @@ var exportTests = map[string]func(*mockNetwork){
 	"MigrationCompletesAttachment":         migrateToAttachedTarget,
 	"ResumeEndsMigrationToLostTarget":      resumeAfterLossOfTarget,
 	"UpgradeDropsStaleExport":              upgradeWithStaleExport,
+	"UpgradeKeepsIdleKeyThatHasReturned":   upgradeWithReturnedKey,
+	"UpgradeRetiresLogFromBeforeExport":    upgradeWithLogFromBeforeExport,
 	"ClearedStopStillRefusesExport":        exportAfterClearedStop,
 	"MigrationCarriesTrustedValidators":    migrateBesideOtherNetwork,
 }
@@ -241,6 +243,29 @@ func upgradeWithStaleExport(n *mockNetwork) {
 		return !strings.Contains(n.Run("cat cluster/a/config/registry.json"), `"export"`)
 	})
 	n.requireClaim()
+}
+
+// restartWithEarlierExport gives every home the export of exported.json, as release 2c8fdea has stored it.
+func (n *mockNetwork) restartWithEarlierExport(script string) {
+	n.restartReplicas("cluster", `rm -f cluster/$r/config/relayed.json; `+script+
+		`jq '.version = 2 | del(.keys[].export.id)' exported.json | tee cluster/{$r,admin}/config/registry.json`)
+}
+
+const exportAndSaveScript = exportScript + "cluster/admin; cp cluster/admin/config/registry.json exported.json"
+
+func upgradeWithReturnedKey(n *mockNetwork) {
+	n.startSigning()
+	n.Run(exportAndSaveScript + "; " + importScript)
+	n.restartWithEarlierExport("")
+	n.node.waitForSigner()
+	n.requireClaim()
+}
+
+func upgradeWithLogFromBeforeExport(n *mockNetwork) {
+	n.startSigning()
+	n.Run("cp -a cluster backup; " + exportAndSaveScript)
+	n.restartWithEarlierExport("rm -f cluster/$r/data{.position,/POSITION-*}; cp backup/$r/data/log.? cluster/$r/data; ")
+	n.requireRetired("cluster")
 }
 
 func exportAfterClearedStop(n *mockNetwork) {

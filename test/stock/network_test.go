@@ -35,7 +35,8 @@ const (
 	// claimBlockCount is the manual's bound for a node that precommits every block.
 	claimBlockCount = 80
 	// maxSlowClaimBlockCount is for a node beside one with over two thirds, which gets many blocks after their commit.
-	maxSlowClaimBlockCount = 250
+	// It usually needs 100 to 150.
+	maxSlowClaimBlockCount = 300
 	// claimTimeout is for a chain that stops before that.
 	claimTimeout = 5 * time.Minute
 )

@@ -122,7 +122,7 @@ func (a *Admin) growFirstReplica(ctx context.Context, cluster registry.Cluster) 
 	return nil
 }
 
-// checkChainsAdvanceWithout fails unless each Haltsafe chain can commit the claims of a grown cluster while all keys
+// checkChainsAdvanceWithout fails unless each chain can commit the claims of a grown cluster while all keys
 // of statuses are fenced.
 func checkChainsAdvanceWithout(statuses []*protocol.KeyStatus) error {
 	powers, hasNode := map[string]int64{}, map[string]bool{}
@@ -132,7 +132,13 @@ func checkChainsAdvanceWithout(statuses []*protocol.KeyStatus) error {
 	}
 	for _, status := range statuses {
 		switch chainID := status.Key.ChainID; {
-		case status.Key.Stock || status.NodeCount == 0 && status.ProtectionState == (protocol.ProtectionState{}):
+		case status.NodeCount == 0 && status.ProtectionState == (protocol.ProtectionState{}):
+		case status.Key.Stock && (status.Retired || status.IsChainIndependent):
+		case status.Key.Stock && !status.Lease.View.IsKnown:
+			return fmt.Errorf("no RPC of key %v shows chain %q (start its node, and attach it with --rpc)",
+				status.Key.PublicKey.Address(), chainID)
+		case status.Key.Stock:
+			return fmt.Errorf("the RPCs do not show other validators with over two thirds signing on chain %q", chainID)
 		case !hasNode[chainID] || status.TotalPower == 0:
 			return fmt.Errorf("no node shows the validators of chain %q (connect one, or remove that chain's keys)", chainID)
 		case status.Halted && status.Power > 0:

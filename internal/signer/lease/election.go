@@ -18,7 +18,7 @@ const (
 	// electionVoteCount makes a tie as unlikely as equal tags.
 	electionVoteCount = 20
 	// incumbencyLength is the number of heights after a tagged precommit within which no election can end.
-	incumbencyLength = Length + (electionVoteCount/2-1)*periodLength
+	incumbencyLength = Length + (electionVoteCount/2-2)*periodLength
 	// ClaimLength is about the number of blocks after which a key that has lost its tag has a lease again.
 	ClaimLength = Length + (electionVoteCount/2+2)*periodLength
 
@@ -37,8 +37,8 @@ const (
 type Election struct {
 	// Commits are the latest without a tagged precommit. A node may be some blocks behind another's RPC.
 	Commits [timingCommitCount + 3]ElectionCommit `json:"commits,omitzero"`
-	// Votes are the latest with an election vote. Some pairs may have two.
-	Votes [electionVoteCount + 4]ElectionCommit `json:"votes,omitzero"`
+	// Votes are the latest with an election vote. The second of a pair and the first after a gap do not count.
+	Votes [3 * electionVoteCount]ElectionCommit `json:"votes,omitzero"`
 	// StalledHeight is the last block at which the chain has stayed unusually long.
 	StalledHeight int64 `json:"stalled_height,omitempty"`
 }
@@ -98,10 +98,20 @@ func (h *Holder) awaitsUpgrade() bool {
 	return false
 }
 
+// getScheduleIndex omits a part of every fourth period, and rarely another. Otherwise a rotation of proposers could
+// give every claim's commit to one that does not wait for the key's precommit.
+func getScheduleIndex(height int64) int64 {
+	index := height + height/101
+	return index + index/(4*periodLength-1)
+}
+
+func isClaimHeight(height int64) bool { return getScheduleIndex(height)%periodLength == 0 }
+
 // getPair returns the index of the pair that has height, which is no claim height, and 0 or 1 for its part in it.
 func getPair(height int64) (index, part int64) {
-	offset := height%periodLength - 1
-	return height/periodLength*2 + offset/2, offset % 2
+	scheduleIndex := getScheduleIndex(height)
+	offset := scheduleIndex%periodLength - 1
+	return scheduleIndex/periodLength*2 + offset/2, offset % 2
 }
 
 func (e Epoch) isVotingHeight(height int64) bool {
@@ -146,7 +156,7 @@ func hasRecentVote(votes []ElectionCommit, height int64) bool {
 // A copy on release 2c8fdea holds no election. It claims at each even height after Length commits without any
 // precommit of the key, and may then sign either kind at the next height.
 func (t Terms) allowsKind(votes []ElectionCommit, height int64, isNil bool) bool {
-	switch {
+	switch period := getScheduleIndex(height) / periodLength; {
 	case height%2 != 0 && !hasRecentVote(selectCommits(votes, height-3), height):
 		return false
 	case !hasRecentVote(votes, height):
@@ -156,12 +166,18 @@ func (t Terms) allowsKind(votes []ElectionCommit, height int64, isNil bool) bool
 		// That release's first claim of an absence is for a block at any height.
 		firstHeight := height - Length - 3
 		return isNil && t.Absent.First <= firstHeight && !hasRecentVote(votes, height-2)
-	case height%(2*periodLength) == periodLength && isNilIndex(height/(2*periodLength)+1):
+	case isClaimHeight(height) && t.isIncumbent(height):
+		return true
+	case isClaimHeight(height) && period%2 == 1 && isNilIndex(period/2+1):
 		// Some claims have the other kind, because a rotation of proposers can make a node late at every claim height.
 		return isNil != votes[0].IsNil
 	}
-	// A precommit has the kind of the last vote, or the other kind once two pairs have passed without a vote.
-	return isNil == (votes[0].IsNil != (height-votes[0].Height > periodLength+2))
+	return isNil == votes[0].IsNil
+}
+
+// isIncumbent reports whether no other copy can have won an election by height.
+func (t Terms) isIncumbent(height int64) bool {
+	return t.TaggedHeight > 0 && height <= t.TaggedHeight+incumbencyLength
 }
 
 // isNilIndex reserves one of at most 6 indexes for a node that gets blocks too late to precommit them. The sequence has
@@ -190,9 +206,8 @@ func (t Terms) decideClaim(epoch Epoch, message chain.Message) (chain.Message, b
 	}
 	isExpectedKind := t.allowsKind(votes, height, message.Block.IsNil())
 	voteCount, isCandidate := epoch.countVotes(votes, t.Absent.First, height)
-	if height%periodLength == 0 {
-		isIncumbent := t.TaggedHeight > 0 && height <= t.TaggedHeight+incumbencyLength
-		return epoch.stampMessage(message), isExpectedKind && (isIncumbent || voteCount >= electionVoteCount)
+	if isClaimHeight(height) {
+		return epoch.stampMessage(message), isExpectedKind && (t.isIncumbent(height) || voteCount >= electionVoteCount)
 	}
 	message.Block.Time = timestamp
 	return message, isExpectedKind && isCandidate && (epoch.isVotingHeight(height) || !hasRecentVote(votes, height))

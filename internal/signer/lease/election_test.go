@@ -108,3 +108,35 @@ func TestCopyThatMissedTheStallDoesNotVoteBesideResume(t *testing.T) {
 		require.Zero(t, n.followChain(lease.Length, resumed, other))
 	}
 }
+
+// requireClaimWithin commits the key's precommit only at the heights that isCommitted selects.
+func (n *network) requireClaimWithin(blockCount int64, isCommitted func(height int64) bool) {
+	cluster, lastHeight := n.NewCluster("main", 1, false, testKey), n.height+blockCount
+	for n.voteAt(cluster.Replicas[0], n.height+1, polkaBlock) != bothSigned {
+		require.Less(n.t, n.height, lastHeight)
+		if isCommitted(n.height) {
+			n.commitSigned()
+		} else {
+			n.commitBlock(0)
+		}
+	}
+	n.t.Logf("blockCount=%d", n.height-lastHeight+blockCount)
+}
+
+func TestClaimAvoidsProposerThatOmitsThePrecommit(t *testing.T) {
+	for _, proposerCount := range []int64{4, 5, 10, 19} {
+		for omittingIndex := range proposerCount {
+			newNetwork(t, smallPower).requireClaimWithin(130, func(height int64) bool {
+				return height%proposerCount != omittingIndex
+			})
+		}
+	}
+}
+
+func TestElectionEndsIfMostPrecommitsAreLate(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		n := newNetwork(t, smallPower)
+		n.followChain(random.IntN(1000))
+		n.requireClaimWithin(700, func(int64) bool { return random.IntN(10) < 3 })
+	})
+}

@@ -260,7 +260,7 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 		return Decision{Verdict: VerdictSign, Message: h.getTagEpoch().stampMessage(message)}
 	}
 	claim, isAllowed := h.terms.decideClaim(h.getTagEpoch(), message)
-	isElectionVote := message.Height%periodLength != 0
+	isElectionVote := !isClaimHeight(message.Height)
 	if isAllowed && h.replica.ClaimFloor.allows(message.Height) && (!isElectionVote || !h.awaitsUpgrade()) {
 		return Decision{Verdict: VerdictSign, Message: claim, IsElectionVote: isElectionVote}
 	}

@@ -31,6 +31,20 @@ type Observation struct {
 	Time int64
 }
 
+// IsLiveWithout reports whether the chain would go on without the keys in isExcluded. A validator counts as online if
+// it is in one of the last three commits.
+func (o *Observation) IsLiveWithout(isExcluded map[chain.PublicKey]bool) bool {
+	var absentPower int64
+	recent := o.Commits[max(0, len(o.Commits)-3):]
+	for key, power := range o.Powers {
+		isPresent := func(commit Commit) bool { return commit.Precommits[key].IsPresent }
+		if isExcluded[key] || !slices.ContainsFunc(recent, isPresent) {
+			absentPower += power
+		}
+	}
+	return !o.IsHalted && !o.IsSyncing && 3*absentPower < o.TotalPower
+}
+
 // Commit is a canonical commit.
 type Commit struct {
 	Height int64
@@ -153,7 +167,7 @@ func (h *Holder) readCommit(key chain.PublicKey, commit Commit) Terms {
 		terms.Absent = Range{height, height}
 		terms.Election.Commits[0] = ElectionCommit{height, commit.NextBlockTime, precommit.IsNil}
 		if precommit.IsPresent {
-			terms.Election.Votes[0] = terms.Election.Commits[0]
+			terms.Election.Votes[0] = ElectionCommit{Height: height, IsNil: precommit.IsNil}
 		}
 		return terms
 	}

@@ -32,6 +32,10 @@ type StockStatus struct {
 	// IsRecordComplete means that this process has held a lease, or has imported the key with its history.
 	// A retired key had that at its retirement, or has an intact log.
 	IsRecordComplete bool `json:"record_complete,omitempty"`
+	// IsChainIndependent means that an RPC of this replica shows a live chain that needs no key of the cluster.
+	IsChainIndependent bool `json:"chain_independent,omitempty"`
+	// HasLoggedLease means that the log shows a lease since the key's last arrival or retirement.
+	HasLoggedLease bool `json:"logged_lease,omitempty"`
 	// RetireToken is the SurrenderToken of the last command that has retired the key in this process.
 	RetireToken uint64 `json:"retire_token,omitempty,string"`
 }

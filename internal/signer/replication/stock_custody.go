@@ -73,6 +73,8 @@ func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initial
 
 func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	status.NodeCount = len(key.nodes)
+	status.IsChainIndependent = key.hasRPC && key.isChainIndependent
+	status.HasLoggedLease = !key.GetMachines()[r.config.Index].IsZero()
 	status.RetireToken = key.retireToken
 	status.Lease = r.refreshHolder(key).GetStatus()
 	status.Halted = status.Lease.View.IsHalted && !status.Lease.View.AreNodesBehind

@@ -40,6 +40,8 @@ type stockKeyState struct {
 	// isExported means that the configuration says that the key has left.
 	isExported  bool
 	retireToken uint64
+	// isChainIndependent is that of protocol.StockStatus.
+	isChainIndependent bool
 	// deferred holds the requests of the passive nodes.
 	deferred []*request
 }
@@ -201,7 +203,9 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 	r.now = now
 	keys := r.listWatchedKeys(chainID)
 	var fencedPower int64
+	isOwn := map[chain.PublicKey]bool{}
 	for _, key := range keys {
+		isOwn[key.PublicKey] = true
 		r.refreshHolder(key).ObserveChain(key.PublicKey, observation)
 		if observation == nil {
 			continue
@@ -211,7 +215,9 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 			fencedPower += observation.Powers[key.PublicKey]
 		}
 	}
+	isIndependent := observation != nil && observation.IsLiveWithout(isOwn)
 	for _, key := range keys {
+		key.isChainIndependent = isIndependent
 		key.holder.SetBlocked(fencedPower > 0 && 3*fencedPower >= observation.TotalPower)
 		r.advanceLease(key)
 		awaitsHalt = awaitsHalt || key.holder.MayObserveHalt()

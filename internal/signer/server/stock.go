@@ -75,33 +75,12 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 			change.ClaimFloors[id] = lease.NewClaimFloor(status.HighWaterMark.Height + lease.Length)
 		}
 	}
-	for id := range isWatched {
-		if key := contents.Keys[id]; key.Export != nil && hasStaleExport(key, b.GetKeyStatus(id)) {
-			key.Revision, key.Export = key.Revision+1, nil
-			change.Keys[id] = key
-		}
-	}
-	if len(change.StockRoots)+len(change.ClaimFloors)+len(change.Keys) == 0 {
+	if len(change.StockRoots)+len(change.ClaimFloors) == 0 {
 		return
 	}
 	if err := b.server.mergeUpdate(home.Update{Registry: change}); err != nil {
 		b.server.Logger.Error("cannot store what the chain has shown", "chain", chainID, "error", err)
 	}
-}
-
-// hasStalePendingFloor reports whether the key has signed beside an RPC under a release that ignored floors, and no
-// longer has its first lease. That release let no key with an RPC use a lease without an end, so it has claimed one.
-func hasStalePendingFloor(configured *registry.Registry, id protocol.KeyID, status *protocol.KeyStatus) bool {
-	isUnbounded := status.Lease.IsCurrent && status.Lease.Held == lease.Range{}
-	return configured.Version < registry.FormatVersion && configured.FindWatchedKeys()[id] &&
-		status.HighWaterMark.Height > 0 && status.Lease.IsEpochDurable && !isUnbounded
-}
-
-// hasStaleExport reports whether the key has returned and signed since an export in a registry of version 1 or 2. Such
-// an export has no ID, and outlasted an import without a history.
-func hasStaleExport(key registry.Key, status *protocol.KeyStatus) bool {
-	return key.Export.ID == 0 && status != nil && !status.Retired &&
-		status.HighWaterMark.Compare(key.Export.History.HighWaterMark) > 0
 }
 
 // applyAttachments makes the replica and the front end follow the registry's stock nodes.
@@ -128,7 +107,7 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 	s.applyChange(func(now time.Duration) {
 		isExported := contents.FindExportedKeys()
 		for id := range isExported {
-			isExported[id] = !hasStaleExport(contents.Keys[id], s.replica.GetKeyStatus(now, id))
+			isExported[id] = !s.hasStaleExport(contents.Keys[id], s.replica.GetKeyStatus(now, id))
 		}
 		s.replica.SetExportedKeys(isExported)
 		s.replica.SetWatchedKeys(isWatched)
