@@ -22,7 +22,6 @@ import (
 var custodyTests = map[string]func(*network){
 	"RestoredSourceOfMigration":     restoreSourceOfMigration,
 	"ImportBesideRunningSigner":     importBesideRunningSigner,
-	"ImportIntoTwoClusters":         importIntoTwoClusters,
 	"RollbackOfLargeValidator":      func(n *network) { rollBackBehindStaleNode(n, 40, 5*time.Second) },
 	"RollbackBehindIsolatedSentry":  func(n *network) { rollBackBehindStaleNode(n, 10, 35*time.Second) },
 	"ColdStartsDuringHalt":          coldStartDuringHalt,
@@ -70,16 +69,15 @@ func importBesideRunningSigner(n *network) {
 }
 
 func importIntoTwoClusters(n *network) {
-	keys := []chain.PublicKey{n.importFileKey("cluster"), n.getFileKey(n.nodes[1])}
-	n.writeGenesis(keys, 1, 3)
+	key := n.importFileKey("cluster")
 	n.startCluster("next")
 	n.importFileKey("next")
 	second := n.startProbe()
 	n.attachValidator("next", "a", second.address, "--rpc "+n.nodes[1].getRPCURL())
-	n.startNode(n.nodes[1])
+	keys := n.startOtherValidators(key)
 	n.startAttachedNode(n.nodes[0])
 	second.requireFencedOnLiveChain()
-	n.waitForClaim("one cluster signs", n.newSignatureCondition(keys))
+	n.waitForSignatures("one cluster signs", keys...)
 }
 
 // rollBackBehindStaleNode shows a rolled-back cluster, for duration, a chain that seems halted where it left off.
@@ -255,7 +253,7 @@ func launchWithKeyOfAnotherChainID(n *network) {
 func claimBesideOtherKeyType(n *network) {
 	n.hasExtensions = false // the application cannot decode it either
 	placeholder := n.getFileKey(n.nodes[1])
-	n.writeGenesis([]chain.PublicKey{n.importFileKey("cluster"), placeholder}, 1, 3)
+	n.writeGenesis([]chain.PublicKey{n.importFileKey("cluster"), placeholder, n.getFileKey(n.nodes[2])}, 2, 3, 3)
 	n.Run(`echo '{"priv_key": {"type": "tendermint/PrivKeySecp256k1eth",
 		"value": "AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE="}}' > node1/config/priv_validator_key.json`)
 	n.editGenesis(func(genesis object) {
@@ -264,6 +262,7 @@ func claimBesideOtherKeyType(n *network) {
 	})
 	n.startAttachedNode(n.nodes[0])
 	n.startNode(n.nodes[1])
+	n.startNode(n.nodes[2])
 	n.waitForClaim("the key has claimed a lease", func() bool {
 		_, status := n.getStatus()
 		return status.Ready && status.Keys[0].HighWaterMark.Height > 0

@@ -34,9 +34,6 @@ const (
 	extensionSize = 20 << 10
 	// claimBlockCount is the manual's bound for a node that precommits every block.
 	claimBlockCount = 80
-	// maxSlowClaimBlockCount is for a node beside one with over two thirds, which gets many blocks after their commit.
-	// It usually needs 100 to 150.
-	maxSlowClaimBlockCount = 300
 	// claimTimeout is for a chain that stops before that.
 	claimTimeout = 5 * time.Minute
 )
@@ -212,13 +209,13 @@ func (n *network) waitForSignatures(description string, keys ...chain.PublicKey)
 	shell.WaitUntil(n.t, description, n.newSignatureCondition(keys))
 }
 
-// waitForClaim fails unless condition holds within the blocks of one election.
+// waitForClaim fails unless condition holds within the blocks of an election that loses half of its votes.
 func (n *network) waitForClaim(description string, condition func() bool) {
 	n.t.Helper()
 	firstHeight := n.getHeight()
 	shell.WaitWithTimeout(n.t, description, claimTimeout, func() bool {
 		isMet := condition()
-		require.LessOrEqual(n.t, n.getHeight(), firstHeight+maxSlowClaimBlockCount, description)
+		require.LessOrEqual(n.t, n.getHeight(), firstHeight+2*claimBlockCount, description)
 		return isMet
 	})
 	n.t.Logf("%s after %d blocks", description, n.getHeight()-firstHeight)

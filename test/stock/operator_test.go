@@ -46,6 +46,16 @@ func (n *network) startAttachedNode(attached *node) {
 	n.startNode(attached)
 }
 
+// startOtherValidators gives key a quarter of the power, and the rest to the key files of the second and third node.
+// Beside a single validator with over two thirds, the first node would get many blocks too late to precommit them.
+func (n *network) startOtherValidators(key chain.PublicKey) []chain.PublicKey {
+	keys := []chain.PublicKey{key, n.getFileKey(n.nodes[1]), n.getFileKey(n.nodes[2])}
+	n.writeGenesis(keys, 2, 3, 3)
+	n.startNode(n.nodes[1])
+	n.startNode(n.nodes[2])
+	return keys
+}
+
 // startTwoValidators gives the first node a generated key in the signer. The second signs with its key file.
 func (n *network) startTwoValidators(ownPower, otherPower int) []chain.PublicKey {
 	keys := []chain.PublicKey{n.generateKey("validator"), n.getFileKey(n.nodes[1])}

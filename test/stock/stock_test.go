@@ -29,12 +29,13 @@ func TestStockNodes(t *testing.T) {
 		runNetwork("VoteForLostBlock/"+version, version, 2, recordVoteForLostBlock)
 		runNetwork("PrecommitOfLostNode/"+version, version, 2, relayPrecommitOfLostNode)
 	}
-	runNetwork("MoveValidatorByTheManual", "v0.38.27", 2, moveValidatorByTheManual)
+	runNetwork("MoveValidatorByTheManual", "v0.38.27", 3, moveValidatorByTheManual)
+	runNetwork("ImportIntoTwoClusters", "v0.38.27", 3, importIntoTwoClusters)
 	for name, test := range custodyTests {
 		runNetwork(name, "v0.38.27", 2, test)
 	}
-	runNetwork("OtherKeyType", "v0.40.1", 2, claimBesideOtherKeyType)
-	runNetwork("RecoverLostCluster", "v0.38.27", 2, recoverLostCluster)
+	runNetwork("OtherKeyType", "v0.40.1", 3, claimBesideOtherKeyType)
+	runNetwork("RecoverLostCluster", "v0.38.27", 3, recoverLostCluster)
 	runNetwork("ImportTmkmsByTheManual", "v0.38.27", 1, func(n *network) { importByTheManual(n, 0, writeTmkmsFiles) })
 	runNetwork("ImportHorcruxByTheManual", "v0.38.27", 1, func(n *network) { importByTheManual(n, 1, writeHorcruxFiles) })
 }
@@ -94,10 +95,8 @@ func runFailover(n *network) {
 
 func moveValidatorByTheManual(n *network) {
 	t := n.t
-	moved, keys := n.nodes[0], []chain.PublicKey{n.getFileKey(n.nodes[0]), n.getFileKey(n.nodes[1])}
-	n.writeGenesis(keys, 1, 3)
+	moved, keys := n.nodes[0], n.startOtherValidators(n.getFileKey(n.nodes[0]))
 	n.startNode(moved)
-	n.startNode(n.nodes[1])
 	n.waitForSignatures("the key file signs", keys...)
 	n.Export("NODE", moved.home)
 	n.Export("PRIVVAL", "tcp://"+moved.host+":26659")
@@ -128,7 +127,9 @@ func moveValidatorByTheManual(n *network) {
 
 // recoverLostCluster moves a key with a quarter of the power to a new cluster, from the lost one's admin home alone.
 func recoverLostCluster(n *network) {
-	keys := n.startTwoValidators(1, 3)
+	keys := n.startOtherValidators(n.generateKey("validator"))
+	n.startAttachedNode(n.nodes[0])
+	n.waitForSignatures("all validators sign", keys...)
 	n.startCluster("next")
 	recoverCommand := "haltsafe signer recover --home cluster/admin --to next/admin --timeout " + claimTimeout.String()
 	_, err := n.Try(recoverCommand)
