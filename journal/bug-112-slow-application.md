@@ -10,8 +10,11 @@
 whatever the block, each late proposal or block extends the propose timeout of that height, but only while a quorum is reachable. Silent rounds
 and halts extend nothing, so the time to resume is unchanged. Publishing before the proposer's own `ProcessProposal` would only save a constant factor.
 
-**Tests.** `TestHalveTransactionsAfterEachTimedOutRound`, `TestExtendTimeoutForLateProposalsUntilHalt`, `TestSilentProposersDoNotExtendTimeout`.
+If even a block of one transaction takes its proposer over 6 s, the round ends before a proposal exists, so each validator learned the duration only in its own turn,
+and a large set needed most of a rotation. A proposer that keeps voting, but lets the longest timeout expire, now extends it at every node. A faulty proposer gains nothing,
+since a late proposal does the same.
 
-**Cost.** Each height starts over, so a slow application loses several rounds per block. If even a block of one transaction takes its proposer over 6 s,
-the round ends before a proposal exists, and each validator learns the duration only in its own turn. With four validators and 7 s, the block
-committed after 21 s; a large set would need most of a rotation.
+**Tests.** `TestHalveTransactionsAfterEachTimedOutRound`, `TestExtendTimeoutForLateProposalsUntilHalt`, `TestSilentProposersExtendTimeoutOnlyIfTheyVote`.
+
+**Cost.** Each height starts over, so a slow application loses several rounds per block: about seven, and one more for each 2 s above 6 s, however large the set.
+Keeping the extension for the next height would let one faulty proposer slow down every later failover.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,12 +48,21 @@ func TestExtendTimeoutForLateProposalsUntilHalt(t *testing.T) {
 	}
 }
 
-func TestSilentProposersDoNotExtendTimeout(t *testing.T) {
-	node := newLightTestNode(t)
-	for round := range int32(20) {
-		node.advanceClock(time.Minute)
-		node.failRound(round)
-		node.advanceClock(2 * timeouts.FailedRound)
+// A proposer whose application is slow votes in its round, and an absent one does not.
+func TestSilentProposersExtendTimeoutOnlyIfTheyVote(t *testing.T) {
+	for _, isProposerVoting := range []bool{false, true} {
+		node := newTestNodeWithConfig(t, 7, RolePrimary, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1)
+		node.handle(Reachability{Reachable: chain.Bitmap{0xff}})
+		for round := range int32(20) {
+			voters := slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5, 6}, func(index int) bool {
+				validators := node.machine.height.validators
+				return !isProposerVoting && (index == validators.ProposerAt(round) || index == validators.ProposerAt(round+1))
+			})
+			node.advanceClock(2 * time.Minute)
+			node.receiveVotes(round, chain.StepPrecommit, nilBlock, voters...)
+			node.advanceClock(3 * timeouts.FailedRound)
+			require.Equal(t, round+1, node.machine.Status().Round)
+		}
+		require.Equal(t, isProposerVoting, node.runSlowRound(3*timeouts.Propose, 0))
 	}
-	require.False(t, node.runSlowRound(3*timeouts.Propose, 0))
 }
