@@ -11,8 +11,13 @@ errors per member first. Routed payloads ran on the goroutine that delivers vote
 A response of a peer with no pending call is dropped undecoded. Routed payloads have two queues of their own, for validators and for others,
 and are forwarded without unknown fields. Only validators' recovery payloads reach the signer session.
 
-**Tests.** `TestRefuseElementCountsBeforeDecoding`, `TestSlowRoutedPayloadOfOutsiderDelaysNothingElse`, `TestDecodeNeitherUnsolicitedNorOversizedResponse`,
-`TestRefuseClaimWithManyMembersBeforeConvertingThem`, `TestCountNestedElementsWithoutAllocation`.
+A requested block of empty transactions still took 28 times its size with their hashes, and the rules do not limit their number. Catch-up now decodes such a *dense* block
+only after verifying its commit, whose parts hash covers every byte. A repair knows only the ID of the block below its own, so it takes those one at a time.
+Batches of transactions are counted first, and senders split them accordingly.
 
-**Cost.** One more pass over the field headers of each message. A requested block of empty transactions still takes 12 times its size, since rules
-version 1 does not limit their number.
+**Tests.** `TestRefuseElementCountsBeforeDecoding`, `TestSlowRoutedPayloadOfOutsiderDelaysNothingElse`, `TestDecodeNeitherUnsolicitedNorOversizedResponse`,
+`TestRefuseClaimWithManyMembersBeforeConvertingThem`, `TestCountNestedElementsWithoutAllocation`, `TestVerifyCommitOfDenseBlockBeforeDecodingIt`,
+`TestSyncAndRepairCommittedDenseBlock`, `TestAcceptOnlyBatchesOfAsManyTransactionsAsPeersSend`.
+
+**Cost.** One more pass over the field headers of each message. A repair fetches the blocks above a dense one several times. A batch of over 32,768 transactions from an
+earlier release is dropped.

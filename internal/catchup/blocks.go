@@ -215,26 +215,50 @@ func (p *blockPipeline) verifyByDescendant(chainID string, validators *chain.Val
 
 // fetchBlock leaves each peer that fails suspended, removed or known to lack the block.
 func (s *Syncer) fetchBlock(ctx context.Context, filter peerFilter, height int64) (*fetchedBlock, error) {
+	return s.fetchBlockWithVerifier(ctx, filter, height, s.newHeadVerifier(ctx, height))
+}
+
+// fetchBlockWithVerifier calls verify only for a dense block.
+func (s *Syncer) fetchBlockWithVerifier(
+	ctx context.Context, filter peerFilter, height int64, verify commitVerifier,
+) (*fetchedBlock, error) {
 	answer, err := s.client.fetchFromAny(ctx, filter, &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height})
 	if err != nil {
 		s.config.Logger.Debug("block request failed", "height", height, "error", err)
 		return nil, err
 	}
-	fetched, err := decodeCommittedBlock(answer.Response, height)
-	if err == nil {
-		// The parts hash covers every byte, and other encodings of the block could not be passed on as its parts.
-		if partsHash := gossip.ComputePartsHash(fetched.encoded); partsHash != fetched.commit.Block.PartsHash {
-			err = fmt.Errorf("block %d has parts hash %v, expected %v", height, partsHash,
-				fetched.commit.Block.PartsHash)
-		}
+	var fetched *fetchedBlock
+	if err = checkEncodedBlock(answer.Response, height, verify); err == nil {
+		fetched, err = decodeCommittedBlock(answer.Response, height)
 	}
 	if err != nil {
-		s.rejectPeer(answer.peer, err)
+		if !errors.Is(err, errUnverifiable) {
+			s.rejectPeer(answer.peer, err)
+		}
 		return nil, err
 	}
 	fetched.peer = answer.peer
 	fetched.transactionHashes = chain.HashEachTransaction(fetched.block.Transactions)
 	return fetched, nil
+}
+
+// checkEncodedBlock compares the parts hash, which covers every byte. Other encodings of the block could not be passed
+// on as its parts.
+func checkEncodedBlock(response *catchuppb.Response, height int64, verify commitVerifier) error {
+	commit, err := chain.VoteGroupFromProto(response.Commit)
+	if err != nil {
+		return err
+	}
+	if size := len(response.Block); size == 0 || size > chain.MaxBlockBytesLimit {
+		return fmt.Errorf("block has %d bytes, expected 1 to %d", size, chain.MaxBlockBytesLimit)
+	}
+	if partsHash := gossip.ComputePartsHash(response.Block); partsHash != commit.Block.PartsHash {
+		return fmt.Errorf("block %d has parts hash %v, expected %v", height, partsHash, commit.Block.PartsHash)
+	}
+	if isDenseBlock(response.Block) {
+		return verify(commit)
+	}
+	return nil
 }
 
 // decodeCommittedBlock checks that the response's commit names its header. It verifies no signature.

@@ -82,7 +82,9 @@ func (c *client) startCall(peer p2p.ID, request *catchuppb.Request) *call {
 		result: make(chan *catchuppb.Response, 1),
 	}
 	c.peers.updatePeer(peer, func(status *peerStatus) {
-		status.load++
+		if status.load++; status.load == 1 {
+			status.loadTime = pending.startTime
+		}
 		pending.timeout <<= min(maxTimeoutDoublings, status.timeoutCount)
 	})
 	c.mutex.Lock()

@@ -118,7 +118,9 @@ func (s *Syncer) fetchLastEntry(ctx context.Context, height int64) (*chain.State
 	if err != nil {
 		return nil, store.Entry{}, err
 	}
-	fetched, err := s.fetchBlock(ctx, hasBlock(height), height)
+	fetched, err := s.fetchBlockWithVerifier(ctx, hasBlock(height), height, func(commit *chain.VoteGroup) error {
+		return checkpoint.State.Validators.VerifyCommit(checkpoint.State.ChainID, height, commit)
+	})
 	if err != nil {
 		return nil, store.Entry{}, err
 	}

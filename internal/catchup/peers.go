@@ -41,6 +41,8 @@ type peerStatus struct {
 	load, timeoutCount int
 	// deliveryTime is that of the last response with a block or a chunk, and headTime that of the peer's last block.
 	deliveryTime, headTime, probeTime time.Time
+	// loadTime is when load last rose from zero.
+	loadTime time.Time
 	// latency is what the last delivery, or an overdue one, has shown at latencyTime.
 	latency     time.Duration
 	latencyTime time.Time
@@ -171,6 +173,10 @@ func (t *peerTable) estimateLatency(now time.Time, status *peerStatus) time.Dura
 	latency := slowStartRoundTrips*t.getRoundTrip(status.id) + transferTime
 	if now.Sub(status.latencyTime) < latencyLifetime {
 		latency = max(latency, status.latency)
+	}
+	// A peer that has failed stays connected for seconds, and must not get every request.
+	if status.load > 0 && !status.loadTime.IsZero() {
+		latency = max(latency, min(now.Sub(status.loadTime), now.Sub(status.deliveryTime)))
 	}
 	return latency + time.Duration(status.load)*max(transferTime, latency/requestsPerPeer)
 }

@@ -176,6 +176,15 @@ func (s *Syncer) repairBatch(ctx context.Context, answer *reply, damage store.Da
 		}
 	}
 	firstHeight = max(firstHeight, lastHeight+1-maxPipelineBytes/s.config.Executor.State().Params.MaxBlockBytes)
+	if err = s.repairHeights(ctx, peer, firstHeight, lastHeight, after); errors.Is(err, errUnverifiable) {
+		return s.repairHeights(ctx, peer, lastHeight, lastHeight, after)
+	}
+	return err
+}
+
+func (s *Syncer) repairHeights(
+	ctx context.Context, peer p2p.ID, firstHeight, lastHeight int64, after *chain.State,
+) error {
 	proof, err := s.fetchStateProof(ctx, peer, firstHeight-1)
 	if err != nil {
 		return err
@@ -185,7 +194,9 @@ func (s *Syncer) repairBatch(ctx context.Context, answer *reply, damage store.Da
 	group.SetLimit(requestsPerPeer)
 	for index := range entries {
 		group.Go(func() (err error) {
-			entries[index], err = s.fetchEntry(ctx, peer, firstHeight+int64(index), proof.state.Rules)
+			height := firstHeight + int64(index)
+			verify := s.newRepairVerifier(height, lastHeight, after)
+			entries[index], err = s.fetchEntry(ctx, peer, height, proof.state.Rules, verify)
 			return err
 		})
 	}

@@ -18,9 +18,9 @@ var errUnconfirmedEvents = errors.New("connect another peer that holds that bloc
 // fetchEntry returns the block of height from peer, with the node's own results if it still has them. The block's
 // rules are at least minRules.
 func (s *Syncer) fetchEntry(
-	ctx context.Context, peer p2p.ID, height int64, minRules chain.RulesVersion,
+	ctx context.Context, peer p2p.ID, height int64, minRules chain.RulesVersion, verify commitVerifier,
 ) (store.Entry, error) {
-	fetched, err := s.fetchBlock(ctx, isPeer(peer), height)
+	fetched, err := s.fetchBlockWithVerifier(ctx, isPeer(peer), height, verify)
 	if err != nil {
 		return store.Entry{}, err
 	}

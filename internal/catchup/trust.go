@@ -27,6 +27,10 @@ type stateProof struct {
 // decodeStateProof checks that the response is a state of own's chain at height, and that the state's
 // own validators committed it. Anybody can produce such a proof with invented validators: see checkTrust.
 func decodeStateProof(response *catchuppb.Response, own *chain.State, height int64) (*stateProof, error) {
+	if isDenseBlock(response.Block) {
+		return nil, fmt.Errorf("block %d of a state proof has over %d transactions, expected none", height+1,
+			minDenseElements)
+	}
 	next, err := decodeCommittedBlock(response, height+1)
 	if err != nil {
 		return nil, err

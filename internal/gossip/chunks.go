@@ -86,6 +86,7 @@ func (g *Gossip) sendToSubscribers(kind MessageKind, target chunkTarget, chunk b
 	if isRoot {
 		hop = gossippb.Hop_HOP_FROM_ROOT
 		recipients = g.grid.listSubscribers(g.now(), g.state.Load(), getColumn(height, chunk.Index))
+		recipients = g.grid.excludeLagging(recipients, height)
 	}
 	target.assembly.Forwarded.Set(chunk.Index)
 	if recipients = slices.AppendSeq(recipients, maps.Keys(g.guardedPeers)); len(recipients) > 0 {

@@ -22,6 +22,7 @@ const (
 	// saturatedIntervalPercent of the interval at that rate.
 	rateWindow               = 100 * time.Millisecond
 	saturatedIntervalPercent = 30
+	minBacklogDuration       = time.Second
 )
 
 // congestionDetector finds that this node's link or processor makes it slower than the quorum. A network that is slow
@@ -34,6 +35,9 @@ type congestionDetector struct {
 	// These describe the chunks that have arrived during the current height.
 	windowStart, lastChunkAt           time.Duration
 	windowBytes, peakBytes, totalBytes int
+	// busyBytes have arrived since busySince, without a pause of minFetchDelay.
+	busySince time.Duration
+	busyBytes int
 }
 
 func (d *congestionDetector) recordChunk(now time.Duration, byteCount int) {
@@ -41,6 +45,10 @@ func (d *congestionDetector) recordChunk(now time.Duration, byteCount int) {
 		d.windowStart = now
 		d.windowBytes = 0
 	}
+	if now-d.lastChunkAt >= minFetchDelay {
+		d.busySince, d.busyBytes = now, 0
+	}
+	d.busyBytes += byteCount
 	d.lastChunkAt = now
 	d.windowBytes += byteCount
 	d.totalBytes += byteCount
@@ -53,7 +61,15 @@ func (d *congestionDetector) isSaturated(blockBytes int, interval time.Duration)
 		rateWindow*time.Duration(blockBytes)/time.Duration(max(1, d.peakBytes)) > interval*saturatedIntervalPercent/100
 }
 
-func (d *congestionDetector) startHeight() {
+// hasBacklog reports whether chunks wait in the senders' queues, where the missing ones may be too.
+func (d *congestionDetector) hasBacklog(now time.Duration) bool {
+	return now-d.lastChunkAt < minFetchDelay && now-d.busySince >= minBacklogDuration && d.busyBytes >= congestedBlockBytes
+}
+
+func (d *congestionDetector) startHeight(now time.Duration) {
+	if !d.hasLateBlock() { // The blocks of a fast chain follow each other without a pause.
+		d.busySince, d.busyBytes = now, 0
+	}
 	d.peakBytes = 0
 	d.totalBytes = 0
 }
@@ -65,6 +81,8 @@ func (d *congestionDetector) recordBlock(isLate bool) {
 	}
 	d.isCongested = bits.OnesCount8(d.lateBlocks&0b111) >= lateBlockCount || d.isCongested && d.lateBlocks != 0
 }
+
+func (d *congestionDetector) hasLateBlock() bool { return d.lateBlocks != 0 }
 
 // siblings is what this node knows of the other nodes of its validator.
 type siblings struct {
@@ -145,6 +163,22 @@ func (g *Gossip) detectRelayCongestion() {
 			g.recordBlockArrival(true)
 		}
 		g.updateRoutes()
+	}
+}
+
+// detectBacklog does not wait for two late blocks either. Until this node reports congestion, its peers queue
+// transactions for its turns as a proposer, which delay its catch-up.
+func (g *Gossip) detectBacklog() {
+	if g.congestion.isCongested || !g.congestion.hasBacklog(g.now()) || g.findUpstreamAhead() == nil {
+		return
+	}
+	if g.current.IsDecided() {
+		if block := g.current.FindBlock(g.current.GetCommit().Block); block != nil && block.Encoded != nil {
+			return // It is the execution that is slow.
+		}
+	}
+	for range lateBlockCount {
+		g.recordBlockArrival(true)
 	}
 }
 

@@ -20,13 +20,38 @@ const (
 	maxRememberedFloods       = 4096
 )
 
-// isRedundantFlood decides by nonce, so that the nodes of a path agree. The cost grows with the square of peerCount.
-func isRedundantFlood(nonce chain.Hash, peerCount int, isFromValidator bool) bool {
-	divisor := min(peerCount*peerCount/maxFloodedPeers, redundancyDivisor)
+// computeRedundancyDivisor grows with the square of peerCount, as does the cost of a redundant flood.
+func computeRedundancyDivisor(peerCount int, isFromValidator bool) int {
+	divisor := min(max(1, peerCount*peerCount/maxFloodedPeers), redundancyDivisor)
 	if !isFromValidator {
-		divisor = min(divisor, strangerRedundancyDivisor)
+		return min(divisor, strangerRedundancyDivisor)
 	}
-	return int(nonce[0])*divisor <= math.MaxUint8
+	return divisor
+}
+
+// isRedundantFlood decides by nonce, so that the nodes of a path agree.
+func isRedundantFlood(nonce chain.Hash, peerCount int, isFromValidator bool) bool {
+	return int(nonce[0])*computeRedundancyDivisor(peerCount, isFromValidator) <= math.MaxUint8
+}
+
+// floodLimiter admits no more redundant floods than random nonces would give, whichever nonces a peer chooses.
+type floodLimiter struct{ all, redundant *rate.Limiter }
+
+func newFloodLimiter() *floodLimiter {
+	return &floodLimiter{
+		rate.NewLimiter(floodsPerSecond, 2*floodsPerSecond), rate.NewLimiter(floodsPerSecond, 2*floodsPerSecond),
+	}
+}
+
+func (l *floodLimiter) allowFlood(now time.Time, nonce chain.Hash, peerCount int, isFromValidator bool) bool {
+	var cost int
+	// The next hop gets the flood from this node, which may be a validator.
+	if isRedundantFlood(nonce, peerCount, true) {
+		cost = computeRedundancyDivisor(peerCount, true)
+	} else if isRedundantFlood(nonce, peerCount, isFromValidator) {
+		cost = computeRedundancyDivisor(peerCount, isFromValidator)
+	}
+	return l.all.TokensAt(now) >= 1 && l.redundant.AllowN(now, cost) && l.all.AllowN(now, 1)
 }
 
 // admitsLaterFlooder samples the peers that are no relays in a large network, or every node would get every statement.
@@ -59,11 +84,12 @@ func (p *poller) forwardChallenge(now time.Duration, peer *peerState, asked *req
 		p.sendStatements(asked, nil, forwarded.statements)
 	}
 	forwarded.hasPreferredAsker = forwarded.hasPreferredAsker || p.isPreferredAsker(peer)
+	peerCount, isFromValidator := len(p.host.Peers()), isMember(p.state.Load(), peer.Validator)
 	switch {
 	case forwarded.isFlooded:
-	case isFlood && p.allowFlood(peer):
+	case isFlood && p.getFloodLimiter(peer).allowFlood(time.Now(), asked.nonce, peerCount, isFromValidator):
 		forwarded.isFlooded = true
-		forwarded.isRedundant = isRedundantFlood(asked.nonce, len(p.host.Peers()), isMember(p.state.Load(), peer.Validator))
+		forwarded.isRedundant = isRedundantFlood(asked.nonce, peerCount, isFromValidator)
 		p.floodedNonces.Add(asked.nonce, struct{}{})
 		p.sendChallenges(forwarded, gossippb.Scope_SCOPE_FLOOD)
 		fallthrough // A later asker may need the guarded peers that are no subscribers.
@@ -91,18 +117,16 @@ func (p *poller) evictPoll(isForPreferredAsker bool) bool {
 	return false
 }
 
-func newFloodLimiter() *rate.Limiter { return rate.NewLimiter(floodsPerSecond, 2*floodsPerSecond) }
-
-func (p *poller) allowFlood(peer *peerState) bool {
+func (p *poller) getFloodLimiter(peer *peerState) *floodLimiter {
 	validator := peer.Validator
 	if !isMember(p.state.Load(), validator) {
 		if p.host.IsRelay(peer.ID) {
-			return peer.floodLimiter.Allow()
+			return peer.floodLimiter
 		}
 		validator = chain.Address{}
 	}
 	if p.floodLimiters[validator] == nil {
 		p.floodLimiters[validator] = newFloodLimiter()
 	}
-	return p.floodLimiters[validator].Allow()
+	return p.floodLimiters[validator]
 }

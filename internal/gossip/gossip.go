@@ -129,12 +129,17 @@ type Gossip struct {
 	// guardedPeers are the peers whose sentry this node is.
 	guardedPeers map[p2p.ID]chain.Address
 	detector     *failureDetector
+	// A backlog postpones requests for chunks at most until fetchDeadline, since any peer can imitate one.
+	fetchDeadline time.Duration
+	// Until catchUpUntil, a slow node that has just applied blocks may not know yet how far behind it still is.
+	catchUpUntil time.Duration
 	// isLeftToCatchUp is isProvablyBehind as of the last updateRoutes.
 	isLeftToCatchUp            bool
 	heartbeatCount             uint64
 	sizeWindow                 sizeWindow
 	grid                       grid
 	childBatch                 [][]byte
+	childBatchHeight           int64
 	congestion                 congestionDetector
 	siblings                   siblings
 	serveLimiter, probeLimiter *rate.Limiter
@@ -166,7 +171,8 @@ type heightState struct {
 type peerState struct {
 	p2p.Peer
 	gridPeer
-	challengeLimiter, floodLimiter *rate.Limiter
+	challengeLimiter *rate.Limiter
+	floodLimiter     *floodLimiter
 	// inventorySentAt is the time of an inventory without an answer, or zero. It requires the mutex.
 	inventorySentAt time.Duration
 	// height and unusableRelayCount are what the peer last reported. They require the mutex.
@@ -327,7 +333,8 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	g.next = g.getOrCreateHeight(state.Height+2, state.NextValidators)
 	g.scheduleRepair()
 	g.sizeWindow.startHeight(g.now(), g.params.BlockInterval(), g.judgeBlock(state.LastBlockID))
-	g.congestion.startHeight()
+	g.congestion.startHeight(g.now())
+	g.fetchDeadline = g.now() + catchUpFetchDelay
 	g.updateRoutes()
 	if lastCommit != nil && g.previous != nil {
 		g.previous.AdoptCommit(lastCommit)

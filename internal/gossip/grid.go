@@ -47,6 +47,13 @@ type subscription struct {
 	isChild, isCongested, hasHealthySibling bool
 	// refusesChild tells the other to take this node's column from another parent, or from the roots.
 	refusesChild bool
+	// maxHeight, if not zero, is the last height that it tracks. That is flow control for a slow link, on which
+	// the news that would end the subscription queues behind the chunks.
+	maxHeight int64
+}
+
+func (s subscription) coversHeight(height int64) bool {
+	return s.maxHeight == 0 || height <= s.maxHeight
 }
 
 // gridPeer is a peer's part in the grid.
@@ -80,13 +87,20 @@ func (g *grid) listSubscribers(now time.Duration, state *chain.State, column int
 	return slices.Concat(shuffleIDs(relays), validators, followers)
 }
 
+// excludeLagging removes from subscribers those that would discard a chunk of height.
+func (g *grid) excludeLagging(subscribers []p2p.ID, height int64) []p2p.ID {
+	return slices.DeleteFunc(subscribers, func(id p2p.ID) bool {
+		return g.peers[id] == nil || !g.peers[id].received.coversHeight(height)
+	})
+}
+
 func (g *grid) isForChildren(height int64, chunkIndex int) bool {
 	return len(g.children) > 0 && getColumn(height, chunkIndex) == g.host.ID().GetColumn()
 }
 
 func (g *grid) acceptSubscription(peer *peerState, wire *gossippb.Subscription) {
 	peer.received = subscription{
-		wire.RootColumns, wire.IsChild, wire.IsCongested, wire.HasHealthySibling, wire.RefusesChild,
+		wire.RootColumns, wire.IsChild, wire.IsCongested, wire.HasHealthySibling, wire.RefusesChild, wire.MaxHeight,
 	}
 	g.children = excludeID(g.children, peer.ID)
 	if wire.IsChild && len(g.children) < maxChildren && g.peers[peer.ID] == peer {

@@ -38,6 +38,11 @@ func (g *Gossip) sendHeartbeats() {
 	if hasSilentRelay {
 		g.probeRelaysRarely()
 	}
+	g.detectBacklog()
+	// Only the heights of a third of the power end a slow node's requests for the blocks that catch-up fetches.
+	if g.congestion.hasLateBlock() && !g.isLeftToCatchUp && g.findUpstreamAhead() != nil {
+		g.sendHeartbeat(&gossippb.Heartbeat{}, excludeID(g.host.Relays(), g.host.ID())...)
+	}
 	g.detectRelayCongestion()
 	g.updateRoutes()
 	g.reportCongestion()

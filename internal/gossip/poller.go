@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
@@ -65,7 +64,7 @@ type poller struct {
 	// batches holds the challenges of SCOPE_COLLECT and SCOPE_DELEGATE.
 	batches map[batchKey]*challengeBatch
 	// floodLimiters is keyed by the validator of the peer, so all other peers but relays share one.
-	floodLimiters map[chain.Address]*rate.Limiter
+	floodLimiters map[chain.Address]*floodLimiter
 	floodedNonces *simplelru.LRU[chain.Hash, struct{}]
 	// replayable holds each validator's last statement, for Hooks.ClaimsAllReachable only.
 	replayable map[chain.Address]signedStatement
@@ -111,7 +110,7 @@ type challengeBatch struct {
 func newPoller(links *links, deliver func([]Statement, bool)) *poller {
 	return &poller{
 		links: links, deliver: deliver, timer: newStoppedTimer(), polls: map[chain.Hash]*poll{},
-		floodLimiters: map[chain.Address]*rate.Limiter{}, replayable: map[chain.Address]signedStatement{},
+		floodLimiters: map[chain.Address]*floodLimiter{}, replayable: map[chain.Address]signedStatement{},
 		floodedNonces: newLRU[chain.Hash, struct{}](maxRememberedFloods),
 		batches: map[batchKey]*challengeBatch{
 			{gossippb.Scope_SCOPE_COLLECT, false}: {}, {gossippb.Scope_SCOPE_DELEGATE, false}: {},

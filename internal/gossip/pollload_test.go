@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
 // On a slow chain the demand for statements never ends. Polls that a quorum answers must not count as failed, or they
@@ -51,4 +52,29 @@ func TestLateCopyDoesNotRestartExpiredFlood(t *testing.T) {
 	node.statements.startDuePolls()
 	node.injectChallenge(t, nonce, gossippb.Scope_SCOPE_FLOOD)
 	require.Empty(t, node.statements.polls)
+}
+
+// A refused flood must still start when an honest peer passes it on.
+func TestChosenNoncesGainNoRedundantFloods(t *testing.T) {
+	const nodeCount = 9
+	network := startNetwork(t, nodeCount)
+	network.waitUntil([]int{0}, "peers", func(_ int, node testNode) bool { return len(node.host.Peers()) == nodeCount-1 })
+	node, startTime, floodCount := network.nodes[0], time.Now(), 0
+	isFlooded := func(nonce chain.Hash) bool {
+		node.statements.mutex.Lock()
+		defer node.statements.mutex.Unlock()
+		return node.statements.polls[nonce].isRedundant
+	}
+	var nonce chain.Hash
+	for index := range 2 * floodsPerSecond {
+		nonce[1] = byte(index)
+		if node.injectChallenge(t, nonce, gossippb.Scope_SCOPE_FLOOD); isFlooded(nonce) {
+			floodCount++
+		}
+	}
+	require.LessOrEqual(t, float64(floodCount),
+		(2+time.Since(startTime).Seconds())*floodsPerSecond/strangerRedundancyDivisor)
+	honest := network.nodes[1]
+	honest.challengePeer(honest.addOwnPoll(nonce), gossippb.Scope_SCOPE_FLOOD, node.host.ID())
+	require.Eventually(t, func() bool { return isFlooded(nonce) }, p2ptest.Timeout, time.Millisecond)
 }

@@ -14,7 +14,9 @@ const childBatchDelay = 60 * time.Millisecond
 func (g *Gossip) updateRoutes() {
 	g.router.setUsableRelays(g.listUsableRelays())
 	g.updateFaultyValidators()
-	g.isLeftToCatchUp = g.isProvablyBehind()
+	if g.isLeftToCatchUp = g.isProvablyBehind(); g.isLeftToCatchUp && g.congestion.hasLateBlock() {
+		g.catchUpUntil = g.now() + catchUpFetchDelay
+	}
 	var rootColumns uint32
 	var parents []*peerState
 	// A sentry sends all that it gets. Far behind, the chunks would be of untracked heights, and compete with catch-up.
@@ -34,6 +36,9 @@ func (g *Gossip) updateRoutes() {
 		case subscribesEverywhere: // An unlikely root need not hear of every change.
 			planned.rootColumns = peer.sent.rootColumns
 		}
+		if g.congestion.hasLateBlock() && (planned.isChild || planned.rootColumns != 0 && g.host.IsRelay(id)) {
+			planned.maxHeight = g.next.Height
+		}
 		if planned == peer.sent {
 			continue
 		}
@@ -43,7 +48,7 @@ func (g *Gossip) updateRoutes() {
 		peer.sent = planned
 		g.sendEnvelope(KindOther, &gossippb.Envelope{Subscription: &gossippb.Subscription{
 			RootColumns: planned.rootColumns, IsChild: planned.isChild, IsCongested: planned.isCongested,
-			HasHealthySibling: planned.hasHealthySibling, RefusesChild: planned.refusesChild,
+			HasHealthySibling: planned.hasHealthySibling, RefusesChild: planned.refusesChild, MaxHeight: planned.maxHeight,
 		}}, id)
 	}
 }
@@ -74,6 +79,9 @@ func (g *Gossip) selectRoots(state *heightState, chunkCount int) []p2p.ID {
 // queueForChildren takes an encoded chunk of target. A column's chunks come from different roots, and each write wakes
 // the child, so they leave in about two batches.
 func (g *Gossip) queueForChildren(payload []byte, target chunkTarget, chunkIndex int) {
+	if len(g.childBatch) == 0 || target.state.Height < g.childBatchHeight {
+		g.childBatchHeight = target.state.Height
+	}
 	g.childBatch = append(g.childBatch, payload)
 	chunkCount, isColumnComplete := target.assembly.CountChunks(), true
 	for index := chunkIndex % p2p.ColumnCount; index < chunkCount; index += p2p.ColumnCount {
@@ -88,7 +96,7 @@ func (g *Gossip) queueForChildren(payload []byte, target chunkTarget, chunkIndex
 
 func (g *Gossip) flushChildBatch() {
 	g.childTimer.Stop()
-	for _, child := range selectRandom(g.grid.children, maxChildren) {
+	for _, child := range g.grid.excludeLagging(selectRandom(g.grid.children, maxChildren), g.childBatchHeight) {
 		for _, payload := range g.childBatch {
 			g.host.Send(child, chunkChannel, payload)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
@@ -22,6 +23,8 @@ const (
 
 	maxBatchBytes   = 1 << 20
 	maxDestinations = 40
+	// maxBatchTransactions keeps a decoded batch within twice maxBatchBytes.
+	maxBatchTransactions = maxBatchBytes / 32
 	// maxTransitBytes bounds the transactions that wait to be relayed. Their origins repeat what is dropped.
 	maxTransitBytes = 16 << 20
 	// transitOverheadBytes is charged per waiting transaction.
@@ -30,6 +33,8 @@ const (
 
 var transactionLimits = p2p.Limits{
 	Name: "transactions", Priority: p2p.PriorityLow, MaxMessageBytes: maxBatchBytes + 4<<10, MaxQueueBytes: 8 << 20,
+	// By then a proposer's turn is over, and the batch would only delay the catch-up of a peer on a slow link.
+	MaxQueueDelay: 4 * time.Second,
 }
 
 // route is a peer through which a validator is reached.
@@ -229,7 +234,7 @@ func splitBatches(transactions [][]byte, maxBytes int) iter.Seq[[][]byte] {
 		start, batchBytes := 0, 0
 		for index, transaction := range transactions {
 			size := len(transaction) + transactionOverheadBytes
-			if index > start && batchBytes+size > maxBytes {
+			if index > start && batchBytes+size > maxBytes || index-start == maxBatchTransactions {
 				if !yield(transactions[start:index]) {
 					return
 				}
@@ -260,6 +265,11 @@ func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, nextHeight int
 
 func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	var batch mempoolpb.Batch
+	// An excess convicts nobody, since earlier releases limit only the bytes.
+	counts, err := protolimit.CountElements(&batch, payload)
+	if err != nil || counts.Strings > maxBatchTransactions+maxDestinations {
+		return err
+	}
 	if err := batch.UnmarshalVTUnsafe(payload); err != nil {
 		return err
 	}

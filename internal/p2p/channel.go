@@ -33,7 +33,7 @@ type Limits struct {
 	// MaxQueueBytes bounds the unsent messages. Send drops a message that does not fit, unless
 	// the queue is empty.
 	MaxQueueBytes int
-	// MaxQueueDelay, if not zero, drops a message of one frame that has waited so much longer than four round trips.
+	// MaxQueueDelay, if not zero, drops a message whose first frame has waited so much longer than four round trips.
 	MaxQueueDelay time.Duration
 	// ReusePayload lets the transport overwrite a payload once the handler has returned.
 	ReusePayload bool

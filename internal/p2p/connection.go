@@ -76,7 +76,7 @@ type connection struct {
 
 func (c *connection) send(entry *registration, payload []byte) bool {
 	var expiry time.Duration
-	if entry.MaxQueueDelay != 0 && len(payload) <= maxFrameBytes {
+	if entry.MaxQueueDelay != 0 {
 		expiry = c.host.getUptime() + entry.MaxQueueDelay + 4*time.Duration(c.roundTrip.Load())
 	}
 	if len(payload) > entry.MaxMessageBytes || !c.queue.push(entry, payload, expiry) {
@@ -177,9 +177,15 @@ func (c *connection) flushQueue() error {
 	plaintext.Reset(c.secure)
 	defer plaintext.Reset(nil)
 	c.socket.BeginBatch()
-	for message, found := c.queue.popFrame(); found; message, found = c.queue.popFrame() {
-		if message.expiry != 0 && message.expiry < c.host.getUptime() {
-			message.entry.dropped.Add(1)
+	for {
+		message, found := c.queue.popFrame(c.host.getUptime())
+		if !found {
+			break
+		}
+		if message.isExpired {
+			if len(message.remainder) <= maxFrameBytes {
+				message.entry.dropped.Add(1)
+			}
 		} else if _, err := writeFrame(plaintext, message.entry.channel, message.remainder); err != nil {
 			break // Flush returns the same error.
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -30,7 +31,7 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 	require.True(t, queue.push(channels[2], large, 0))
 	queue.release(PriorityLow, countFrames(len(large)))
 	for frameCount := 0; ; frameCount++ {
-		message, found := queue.popFrame()
+		message, found := queue.popFrame(0)
 		if !found {
 			break
 		}
@@ -61,8 +62,22 @@ func TestDropMessageAtFullQueue(t *testing.T) {
 	require.False(t, queue.push(channels[1], make([]byte, 100), 0))
 	require.True(t, queue.push(channels[2], make([]byte, 100), 0), "each channel has its own limit")
 	queue.release(PriorityHigh, 1)
-	queue.popFrame()
+	queue.popFrame(0)
 	require.True(t, queue.push(channels[1], make([]byte, 100), 0))
+}
+
+func TestExpireLargeMessageWhollyOrNotAtAll(t *testing.T) {
+	const expiry, frameCount = 10, 3
+	var queue sendQueue
+	for range 2 {
+		require.True(t, queue.push(newTestChannels()[2], make([]byte, frameCount*maxFrameBytes), expiry))
+	}
+	queue.release(PriorityLow, 2*frameCount)
+	for index := range 2 * frameCount {
+		message, _ := queue.popFrame(expiry + time.Duration(index))
+		require.Equal(t, index >= frameCount, message.isExpired)
+	}
+	require.Zero(t, queue.queuedBytes)
 }
 
 func FuzzReadFrames(f *testing.F) {

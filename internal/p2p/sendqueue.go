@@ -13,8 +13,9 @@ type queuedMessage struct {
 	entry *registration
 	// remainder is the part of the payload that no frame has carried yet.
 	remainder []byte
-	// expiry is an uptime of the host, or zero.
-	expiry time.Duration
+	// expiry is the uptime of the host until which the first frame may leave, or zero.
+	expiry    time.Duration
+	isExpired bool
 }
 
 // sendQueue holds the unsent messages of one connection, first in, first out within a priority.
@@ -41,12 +42,12 @@ func (q *sendQueue) push(entry *registration, payload []byte, expiry time.Durati
 		return false
 	}
 	q.queuedBytes[entry.channel] += cost
-	q.messages[entry.Priority] = append(q.messages[entry.Priority], queuedMessage{entry, payload, expiry})
+	q.messages[entry.Priority] = append(q.messages[entry.Priority], queuedMessage{entry, payload, expiry, false})
 	return true
 }
 
 // popFrame returns the released message of the highest priority, and removes its next frame from the queue.
-func (q *sendQueue) popFrame() (message queuedMessage, found bool) {
+func (q *sendQueue) popFrame(now time.Duration) (message queuedMessage, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for priority, messages := range q.messages {
@@ -54,6 +55,9 @@ func (q *sendQueue) popFrame() (message queuedMessage, found bool) {
 			continue
 		}
 		q.releasedFrames[priority]--
+		if first := &messages[0]; first.expiry != 0 {
+			first.isExpired, first.expiry = first.expiry < now, 0
+		}
 		message = messages[0]
 		if len(message.remainder) > maxFrameBytes {
 			messages[0].remainder = message.remainder[maxFrameBytes:]

@@ -285,7 +285,9 @@ type Subscription struct {
 	// Another node of the sender's validator is not congested.
 	HasHealthySibling bool `protobuf:"varint,4,opt,name=has_healthy_sibling,json=hasHealthySibling,proto3" json:"has_healthy_sibling,omitempty"`
 	// The sender does not accept the receiver as a child.
-	RefusesChild  bool `protobuf:"varint,5,opt,name=refuses_child,json=refusesChild,proto3" json:"refuses_child,omitempty"`
+	RefusesChild bool `protobuf:"varint,5,opt,name=refuses_child,json=refusesChild,proto3" json:"refuses_child,omitempty"`
+	// If not zero, the sender would discard the chunks of later heights.
+	MaxHeight     int64 `protobuf:"varint,6,opt,name=max_height,json=maxHeight,proto3" json:"max_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *Subscription) GetRefusesChild() bool {
 		return x.RefusesChild
 	}
 	return false
+}
+
+func (x *Subscription) GetMaxHeight() int64 {
+	if x != nil {
+		return x.MaxHeight
+	}
+	return 0
 }
 
 // Heartbeat is always answered, so that both sides learn the other's height.
@@ -1160,13 +1169,15 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\n" +
 	"has_blocks\x18\x0e \x01(\bR\thasBlocks\x12A\n" +
 	"\fsubscription\x18\x0f \x01(\v2\x1d.haltsafe.gossip.SubscriptionR\fsubscription\x12'\n" +
-	"\x0funusable_relays\x18\x10 \x01(\rR\x0eunusableRelaysJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\"\xc4\x01\n" +
+	"\x0funusable_relays\x18\x10 \x01(\rR\x0eunusableRelaysJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\"\xe3\x01\n" +
 	"\fSubscription\x12!\n" +
 	"\froot_columns\x18\x01 \x01(\rR\vrootColumns\x12\x19\n" +
 	"\bis_child\x18\x02 \x01(\bR\aisChild\x12!\n" +
 	"\fis_congested\x18\x03 \x01(\bR\visCongested\x12.\n" +
 	"\x13has_healthy_sibling\x18\x04 \x01(\bR\x11hasHealthySibling\x12#\n" +
-	"\rrefuses_child\x18\x05 \x01(\bR\frefusesChild\"F\n" +
+	"\rrefuses_child\x18\x05 \x01(\bR\frefusesChild\x12\x1d\n" +
+	"\n" +
+	"max_height\x18\x06 \x01(\x03R\tmaxHeight\"F\n" +
 	"\tHeartbeat\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1b\n" +
 	"\tis_backup\x18\x03 \x01(\bR\bisBackup\"\x93\x01\n" +
