@@ -36,7 +36,7 @@ func (a *Admin) ConfirmMoved(ctx context.Context, formerCluster string) (confirm
 		commands = append(commands, protocol.Command{Key: key.ID(), ConfirmMoved: statement, Scope: scope})
 		confirmed = append(confirmed, key)
 	}
-	return confirmed, a.sendCommands(ctx, commands, noKeys).checkMajority()
+	return confirmed, a.sendStatements(ctx, commands)
 }
 
 // findRequestedScope returns the scope of the statement about formerCluster that a replica with the latest claim needs.
@@ -89,5 +89,22 @@ func (a *Admin) ConfirmLaunch(
 		}
 		commands[index] = protocol.Command{Key: key.ID(), ConfirmLaunch: statement}
 	}
-	return keys, a.sendCommands(ctx, commands, noKeys).checkMajority()
+	if err := all.joinRunningErrors(); err != nil {
+		return nil, fmt.Errorf("a running replica may know a block of chain %q, so nothing was confirmed: "+
+			"restore the route to it, or stop it:\n%w", chainID, err)
+	}
+	return keys, a.sendStatements(ctx, commands)
+}
+
+// sendStatements needs every running replica, because none passes a statement on.
+func (a *Admin) sendStatements(ctx context.Context, commands []protocol.Command) error {
+	all := a.sendCommands(ctx, commands, noKeys)
+	if err := all.checkMajority(); err != nil {
+		return err
+	}
+	if err := all.joinRunningErrors(); err != nil {
+		return fmt.Errorf("a majority has the statement, but a running replica lacks it; "+
+			"if the keys do not sign, repair that and repeat the command:\n%w", err)
+	}
+	return nil
 }

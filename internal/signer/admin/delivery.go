@@ -37,8 +37,8 @@ func (r replies) getPeerState(index int) (state control.PeerState) {
 	return state
 }
 
-// checkDelivery takes the replies of synchronize, and names the running replicas that lack this home's registry.
-func (r replies) checkDelivery() error {
+// joinRunningErrors returns the errors of the running replicas to which no peer has relayed the request's update.
+func (r replies) joinRunningErrors() error {
 	var errs []error
 	for index, reply := range r {
 		isRelayed := reply.status == nil && r.getPeerState(index) == control.PeerUpdated
@@ -46,7 +46,12 @@ func (r replies) checkDelivery() error {
 			errs = append(errs, reply.err)
 		}
 	}
-	if err := errors.Join(errs...); err != nil {
+	return errors.Join(errs...)
+}
+
+// checkDelivery takes the replies of synchronize, and names the running replicas that lack this home's registry.
+func (r replies) checkDelivery() error {
+	if err := r.joinRunningErrors(); err != nil {
 		return fmt.Errorf("%w:\n%w", errPartialDelivery, err)
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"reflect"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
@@ -15,7 +14,7 @@ import (
 )
 
 // PrepareGrowth writes directory/NAME for each replica that is to join a cluster of one. It skips a replica whose
-// home an earlier call has written, and changes nothing for the running one.
+// home an earlier call has written, and tells the running one only their certificates.
 func (a *Admin) PrepareGrowth(ctx context.Context, specs []ReplicaSpec, directory string) error {
 	if _, err := a.home.GetKeyStore(); err != nil {
 		return err
@@ -31,7 +30,8 @@ func (a *Admin) PrepareGrowth(ctx context.Context, specs []ReplicaSpec, director
 	}
 	for _, spec := range specs {
 		path := filepath.Join(directory, spec.Name)
-		if existing, err := home.Open(path, nil); err == nil && reflect.DeepEqual(existing.GetRegistry().Cluster, cluster) {
+		if existing, err := home.Open(path, nil); err == nil && existing.GetRegistry().Cluster.ID == cluster.ID &&
+			slices.Equal(existing.GetRegistry().Cluster.Members, cluster.Members) {
 			continue
 		}
 		next := a.newChange()
@@ -41,7 +41,7 @@ func (a *Admin) PrepareGrowth(ctx context.Context, specs []ReplicaSpec, director
 			return err
 		}
 		next.Cluster = a.GetRegistry().Cluster
-		if err := a.mergeChange(next); err != nil {
+		if err := a.publishChange(ctx, next); err != nil {
 			return err
 		}
 		if err := replicaHome.Complete(); err != nil {
@@ -89,6 +89,8 @@ func (a *Admin) GrowCluster(ctx context.Context, specs []ReplicaSpec) error {
 // checkPreparedReplica requires member to run with the replicas of cluster, whose order and roles can never change.
 func (a *Admin) checkPreparedReplica(ctx context.Context, member registry.Member, cluster registry.Cluster) error {
 	request := control.Request{Update: &home.Update{Registry: a.GetRegistry().NewChange()}}
+	// A later revision than that of the preparation would be refused as a shrinking.
+	request.Update.Registry.Cluster.Revision = 0
 	response, err := a.callEndpoint(ctx, member.Endpoint, request)
 	if err != nil || response.Update == nil {
 		return errors.Join(fmt.Errorf("replica %s must be running, so nothing was changed", member.Name), err)

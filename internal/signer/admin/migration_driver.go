@@ -83,6 +83,7 @@ func (d *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []
 	steps, now := make([]migration.Step, len(keys)), time.Now()
 	for index, key := range keys {
 		steps[index] = migration.Plan(sourceStatuses[key.ID()], targetStatuses[key.ID()])
+		steps[index].Waiting += describeAbsentReplicas(d.target.GetRegistry().Cluster, targetStatuses[key.ID()])
 		isLive := d.observeProgress(now, key.ChainID, sourceStatuses[key.ID()])
 		steps[index].Source = slices.DeleteFunc(
 			steps[index].Source,
@@ -90,6 +91,15 @@ func (d *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []
 		)
 	}
 	return steps
+}
+
+func describeAbsentReplicas(cluster registry.Cluster, statuses []*protocol.KeyStatus) (description string) {
+	for index, member := range cluster.Members {
+		if !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.Replica.Index == index }) {
+			description += fmt.Sprintf(" (no status from replica %s of cluster %s)", member.Name, cluster.Name)
+		}
+	}
+	return description
 }
 
 // readMigrationStatuses is readStatuses with the attachments of every retirement.

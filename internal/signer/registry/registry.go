@@ -78,6 +78,11 @@ type Attachment struct {
 // GetID names the connection. The privval protocol has no key selector, so an address has one key.
 func (a Attachment) GetID() string { return a.Replica + " " + a.Address }
 
+// getRank lets a growth win against a change of the single replica that has the same revision.
+func (c Cluster) getRank() uint64 {
+	return c.Revision*(protocol.MaxReplicas+1) + uint64(len(c.Members))
+}
+
 // FindMember returns the index of the named replica.
 func (c Cluster) FindMember(name string) (int, error) {
 	var names []string
@@ -120,7 +125,7 @@ func (r *Registry) MayHoldKeys(subject pki.Subject) bool {
 // the receiver.
 func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 	merged = r.NewChange()
-	if compareVersions(other.Cluster, r.Cluster, func(cluster Cluster) uint64 { return cluster.Revision }) > 0 {
+	if compareVersions(other.Cluster, r.Cluster, Cluster.getRank) > 0 {
 		merged.Cluster = other.Cluster
 		changed = true
 	}
