@@ -7,9 +7,10 @@
 **Cause:** Trials were compared with the total power, whether or not it voted.
 
 **Fix:** Absent validators and trials together stay under a third, and a trial that waits is considered again in each
-block. The script needed two more blocks, so that a commit shows the absence before the rotation. [The other
-order](limit-key-without-node.md) remains.
+block. A first version missed trials after an unjail, and in block 1, which has no votes. The script needed two more
+blocks, so that a commit shows the absence before the rotation. [The other order](limit-key-without-node.md) remains.
 
-**Test:** `TestTrialWaitsWhileItWouldEndTheQuorum`.
+**Test:** `TestTrialWaitsWhileItWouldEndTheQuorum`, `TestTrialAfterJailWaitsWhileItWouldEndTheQuorum`,
+`TestNoTrialStartsBeforeTheFirstCommit`.
 
 **Cost:** At a bare quorum a rotation waits.

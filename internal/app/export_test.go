@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abcitypes "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
@@ -64,7 +65,12 @@ func TestExportKeepsEveryHolding(t *testing.T) {
 	for _, keyIndex := range []int{0, 20, 21} {
 		require.Equal(t, getAddress(0), relaunched.resolveValidator(getAddress(keyIndex)))
 	}
+	require.Empty(t, relaunched.executeBlock(&abcitypes.RequestFinalizeBlock{Height: 1}, nil).ValidatorUpdates)
+	firstCommit := abcitypes.CommitInfo{Votes: []abcitypes.VoteInfo{{
+		Validator: abcitypes.Validator{Address: new(getAddress(20))[:], Power: 16}, BlockIdFlag: cmtproto.BlockIDFlagCommit,
+	}}}
 	require.ElementsMatch(t, []abcitypes.ValidatorUpdate{
 		abcitypes.Ed25519ValidatorUpdate(getKey(20)[32:], 15), abcitypes.Ed25519ValidatorUpdate(getKey(21)[32:], 1),
-	}, relaunched.executeBlock(&abcitypes.RequestFinalizeBlock{Height: 1}, nil).ValidatorUpdates)
+	}, relaunched.executeBlock(&abcitypes.RequestFinalizeBlock{Height: 2, DecidedLastCommit: firstCommit},
+		nil).ValidatorUpdates)
 }

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"bytes"
 	"slices"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
@@ -101,6 +102,25 @@ func (s *state) isTrialExclusive(address Address) bool {
 	return isExclusive && s.needsTrial(address)
 }
 
+// keepsQuorum reports whether the validators that are present in votes keep a quorum beside exclusiveCount more keys
+// that do not vote. If all are present, waiting would gain nothing.
+func (s *state) keepsQuorum(votes []abcitypes.VoteInfo, entrant Address, exclusiveCount int64) bool {
+	var totalPower, absentPower int64
+	for index := range votes {
+		if bytes.Equal(votes[index].Validator.Address, entrant[:]) {
+			continue // Its new key replaces the one that was on trial.
+		}
+		totalPower += votes[index].Validator.Power
+		if !isPresent(&votes[index]) {
+			absentPower += votes[index].Validator.Power
+		}
+	}
+	addedPower := exclusiveCount * trialPower
+	isKept := len(votes) > 0 && (absentPower == 0 || 3*(absentPower+addedPower) < totalPower+addedPower)
+	s.IsSetProvisional = s.IsSetProvisional || !isKept
+	return isKept
+}
+
 // planTrials gives next keys a trial, the strongest validator's first, as long as the other keys that are present in
 // votes keep a quorum. A validator with only trialPower gets that much more, up to a thousandth of the total or one
 // unit.
@@ -127,7 +147,8 @@ func (s *state) planTrials(candidates []candidate, votes []abcitypes.VoteInfo) {
 		if isAbsent[string(entry.address[:])] {
 			riskedPower = addedPower
 		}
-		keepsQuorum := 3*(unprovenPower+riskedPower) < totalPower+addedPower
+		// Block 1 has no votes, which leaves every validator unproven.
+		keepsQuorum := len(votes) > 0 && 3*(unprovenPower+riskedPower) < totalPower+addedPower
 		// Absent validators can return without any transaction.
 		s.IsSetProvisional = s.IsSetProvisional || !keepsQuorum
 		entry.hasTrial = keepsQuorum && extraPower+addedPower <= extraPowerLimit &&

@@ -108,6 +108,31 @@ func TestTrialWaitsWhileItWouldEndTheQuorum(t *testing.T) {
 	require.Equal(t, []int64{9, 1}, []int64{network.getNextPower(0), network.getNextPower(20)})
 }
 
+func TestTrialAfterJailWaitsWhileItWouldEndTheQuorum(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	network.absent = map[Address]bool{getAddress(0): true, getAddress(20): true}
+	network.finalizeBlocks(12)
+	network.state.Params.MaxMissedBlocks = network.state.Params.DowntimeWindowBlocks
+	require.Zero(t, network.execute(1, transaction.KindUndelegate, 1, 100))
+	require.Zero(t, network.execute(2, transaction.KindUndelegate, 2, 600))
+	network.absent[getAddress(2)] = true
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	network.finalizeBlocks(2)
+	require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
+	require.Zero(t, network.getNextPower(20), "9 of 14 units are no quorum")
+	delete(network.absent, getAddress(2))
+	network.finalizeBlock()
+	require.EqualValues(t, 1, network.getNextPower(20))
+}
+
+func TestNoTrialStartsBeforeTheFirstCommit(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	require.Zero(t, network.getNextPower(20))
+	network.finalizeBlock()
+	require.EqualValues(t, 1, network.getNextPower(20))
+}
+
 func TestJailDoesNotCompleteARotation(t *testing.T) {
 	network := startChain(t, vfs.NewMem(), newTestGenesis())
 	network.absent = map[Address]bool{getAddress(0): true, getAddress(20): true}
