@@ -10,9 +10,11 @@ blocks.
 **Fix:** It runs only while a peer has answered, or if none is configured. A node without a key also waits until
 a peer has run `InitChain`.
 
-**Limit:** Two empty nodes with keys that reach only each other still run it, and stop with a remedy if they then need a
-snapshot. They see the same as the first two validators of a launch whose third is down, which must run `InitChain` to
-learn that they have a quorum.
+A node with a trusted block never assumes a launch.
+
+**Open:** An empty node with a key that reaches only other empty nodes still runs it, and they follow. They stop with a
+remedy if they then need a snapshot. With a new key, it sees the same as a validator at a launch, which must run
+`InitChain` to learn its set. An older key's signer knows better, but the node opens no session before it has that set.
 
 **Test:** `TestDeferInitChainWhileNoConfiguredPeerAnswers`, `TestNodeWithoutKeyDefersInitChainUntilAPeerHasRunIt`.
-`test/known/isolated_empty_nodes.py` shows the limit.
+`test/known/isolated_empty_nodes.py` shows the rest.

@@ -202,3 +202,35 @@ func TestFollowApplicationToHeightOneStoresTheStateOfInitChain(t *testing.T) {
 	require.NoError(t, errors.Join(expectedErr, actualErr))
 	executiontest.RequireSameState(t, expected, actual)
 }
+
+func TestRestoreSnapshotOfPeerWithGapFromBlockOne(t *testing.T) {
+	t.Parallel()
+	network := executiontest.NewNetwork(t, 0, 10)
+	source := network.StartNode(t, pruningOptions)
+	source.CommitTransferBlocks(t, 23, 1)
+	archive := network.StartNode(t, executiontest.Options{CheckpointInterval: pruningOptions.CheckpointInterval})
+	syncNode(t, archive, source)
+	require.EqualValues(t, 1, archive.Store.ListDamage()[0].FirstHeight)
+
+	// The node is new at first, and then has such a gap itself.
+	options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: hideFastPaths, DeferInitChain: true}
+	for _, name := range []string{"new node", "emptied application"} {
+		t.Run(name, func(t *testing.T) {
+			syncer, peers := startFollower(t, network.StartNode(t, options), func(config *Config) {
+				config.MayCommit = func(height int64) bool { return height > 1 }
+			}, archive)
+			waitForState(t, syncer, archive, peers...)
+		})
+		require.NoError(t, options.FS.RemoveAll("data/app"))
+	}
+}
+
+func TestNodeWithTrustedBlockNeverAssumesALaunch(t *testing.T) {
+	t.Parallel()
+	node := executiontest.NewNetwork(t, 0, 10).StartNode(t,
+		executiontest.Options{WrapApplication: hideFastPaths, DeferInitChain: true})
+	config := newConfig(p2ptest.NewHosts(t, 1)[0], node)
+	config.Trusted.Height = 5
+	require.NoError(t, New(config).startChain(t.Context(), true))
+	require.NotNil(t, node.GetMismatch())
+}

@@ -72,15 +72,27 @@ func (s *Syncer) checkPeerContact() bool {
 	return true
 }
 
+// canFetchBlock asks for the block, since the range that a peer states may have gaps. Each refusal corrects that range.
+func (s *Syncer) canFetchBlock(ctx context.Context, height int64) bool {
+	if s.fetchedHeight == height && time.Since(s.fetchedTime) < repairInterval {
+		return true
+	}
+	_, err := s.fetchBlock(ctx, hasBlock(height), height)
+	if err == nil {
+		s.fetchedHeight, s.fetchedTime = height, time.Now()
+	}
+	return err == nil
+}
+
 // startChain runs InitChain if the node will execute block 1, and else restores a snapshot without it.
 func (s *Syncer) startChain(ctx context.Context, hasTimedOut bool) error {
-	hasFirstBlock := func(status *peerStatus) bool { return status.base == 1 && status.height >= 1 }
 	// Other empty nodes say nothing about the chain. Only a launch needs the guess, so only validators make it.
 	mayGuess := s.hasKey() || !s.config.ExpectsPeers ||
 		s.peers.hasPeer(func(status *peerStatus) bool { return status.isInitialized })
-	isAtGenesis := s.peers.getMaxHeight() == 0 && (hasTimedOut && mayGuess || s.config.MayCommit(1))
+	isAtGenesis := max(s.peers.getMaxHeight(), s.config.Trusted.Height) == 0 &&
+		(hasTimedOut && mayGuess || s.config.MayCommit(1))
 	switch {
-	case isAtGenesis || s.peers.countPeers(hasFirstBlock) > 0:
+	case isAtGenesis || s.canFetchBlock(ctx, 1):
 		return s.config.Executor.RepeatHandshake(ctx)
 	case s.peers.countPeers(hasPruned(1)) > 0:
 		return s.replacePrunedBlocks(ctx, 1)
@@ -103,7 +115,7 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	switch {
 	case err == nil:
 		return s.config.Executor.AdoptBlock(ctx, before, entry)
-	case s.peers.needsSnapshot(height + 1):
+	case !s.canFetchBlock(ctx, height+1) && s.peers.needsSnapshot(height+1):
 		return s.replacePrunedBlocks(ctx, height+1)
 	}
 	s.setProblem(fmt.Sprintf("no peer proves the state of height %d (%v); if none will, empty the data of node and "+
@@ -151,7 +163,7 @@ func (s *Syncer) replayAfterRepair(ctx context.Context, height int64) error {
 	switch {
 	case !slices.ContainsFunc(s.config.Store.ListDamage(), isDamaged):
 		return s.config.Executor.RepeatHandshake(ctx)
-	case s.peers.needsSnapshot(height):
+	case !s.canFetchBlock(ctx, height) && s.peers.needsSnapshot(height):
 		return s.replacePrunedBlocks(ctx, height)
 	}
 	return nil

@@ -93,6 +93,9 @@ type Syncer struct {
 	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.
 	prunedHeight int64
 	snapshotTime time.Time
+	// fetchedTime is when canFetchBlock last obtained the block of fetchedHeight.
+	fetchedHeight int64
+	fetchedTime   time.Time
 }
 
 // New registers the catch-up channels, so it must precede the host's Run.
