@@ -13,3 +13,6 @@ from it. A new machine can copy that file. Without it, status asks for a trusted
 connects the genesis file to any key.
 
 **Test:** `TestTrustValidatorsOfInitChainAfterLossOfData`.
+
+A first version ignored a file that was copied after the first start, and only logged a failed write. Status now reports it
+(`TestReportInitialStateThatCannotBeKept`).

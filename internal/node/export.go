@@ -62,18 +62,26 @@ func ExportGenesis(
 
 // restoreDataOwner gives the files that root has created by opening the state to the user that runs the node.
 func restoreDataOwner(home string) error {
-	paths, err := fs.Glob(os.DirFS(home), "data/*/*")
-	for _, path := range paths {
-		file, err := os.OpenFile(filepath.Join(home, path), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
-		if errors.Is(err, syscall.ELOOP) { // A link must not give away its target.
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(configfile.SetDirectoryOwner(file), file.Close()); err != nil {
-			return err
+	// A directory precedes its files, which take its owner.
+	for _, pattern := range []string{"data/*", "data/*/*", "data/*/*/*"} {
+		paths, _ := fs.Glob(os.DirFS(home), pattern) // It fails only for a malformed pattern.
+		for _, path := range paths {
+			if err := restoreFileOwner(filepath.Join(home, path)); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
+}
+
+func restoreFileOwner(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	// A link must not give away its target, and this process has created no file that it cannot read.
+	if errors.Is(err, syscall.ELOOP) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(configfile.SetDirectoryOwner(file), file.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -44,10 +45,12 @@ func (n *node) loadInitialState(genesisHash chain.Hash) (*chain.State, error) {
 	return state, err
 }
 
-// restoreInitialState starts an empty store from the kept state, if there is one.
+// restoreInitialState starts the store from the kept state, if there is one, unless the store knows better.
 func (n *node) restoreInitialState(genesisHash chain.Hash) error {
-	if n.store.Head().State != nil {
-		return nil
+	assumed, err := n.genesis.NewState()
+	if head := n.store.Head().State; err != nil ||
+		head != nil && (head.Height > 0 || head.Validators.Hash() != assumed.Validators.Hash()) {
+		return err
 	}
 	state, err := n.loadInitialState(genesisHash)
 	if err == nil {
@@ -77,7 +80,16 @@ func (n *node) obtainInitialState() (*chain.State, error) {
 		return kept, nil
 	}
 	if err := configfile.WriteFile(getInitialStatePath(n.home), encodeInitialState(stored), 0o644); err != nil {
-		n.env.Logger.Warn("cannot keep the validators of InitChain for a later sync", "error", err)
+		n.initialStateProblem = fmt.Sprintf("cannot keep the validators of InitChain, which a loss of data/ would "+
+			"need (%v); copy that file from another node", err)
 	}
 	return stored, nil
+}
+
+func removeInitialState(home string) error {
+	// A read-only file system refuses even the removal of a missing file.
+	if _, err := os.Stat(getInitialStatePath(home)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return os.Remove(getInitialStatePath(home))
 }

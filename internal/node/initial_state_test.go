@@ -43,18 +43,37 @@ func TestTrustValidatorsOfInitChainAfterLossOfData(t *testing.T) {
 			require.Equal(t, expected, state.Validators.GetPower(suppliedKey.Address()))
 		}
 	}
+	reopenState := func() {
+		n.tasks, n.ctx = errgroup.WithContext(t.Context())
+		require.NoError(t, n.openState(execution.Config{}))
+	}
 	restartWithoutData := func() {
 		require.NoError(t, n.closeState())
 		require.NoError(t, os.RemoveAll(filepath.Join(n.home, "data")))
-		n.tasks, n.ctx = errgroup.WithContext(t.Context())
-		require.NoError(t, n.openState(execution.Config{}))
+		reopenState()
 	}
 	requireSuppliedPower(5)
 	application.height.Store(9)
 	restartWithoutData()
 	requireSuppliedPower(5)
 
-	editFile(t, getInitialStatePath(n.home), func(content []byte) { content[len(content)/2] ^= 1 })
+	flipBit := func(content []byte) { content[len(content)/2] ^= 1 }
+	editFile(t, getInitialStatePath(n.home), flipBit)
 	restartWithoutData()
 	requireSuppliedPower(0)
+
+	editFile(t, getInitialStatePath(n.home), flipBit)
+	require.NoError(t, n.closeState())
+	reopenState()
+	requireSuppliedPower(5)
+}
+
+func TestReportInitialStateThatCannotBeKept(t *testing.T) {
+	n, _ := newStoppedNode(t, 0)
+	openExternalApplication(t, n, &supplyingApplication{})
+	require.ErrorIs(t, n.executor.RepeatHandshake(t.Context()), execution.ErrGenesisReplaced)
+	require.NoError(t, os.Mkdir(getInitialStatePath(n.home), 0o700))
+	_, err := n.obtainInitialState()
+	require.NoError(t, err)
+	require.Contains(t, n.initialStateProblem, getInitialStatePath(n.home))
 }

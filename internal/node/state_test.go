@@ -86,8 +86,9 @@ func TestExportByRootKeepsTheOwnerOfData(t *testing.T) {
 	}
 	const serviceUserID = 65534
 	n, _ := newStoppedNode(t, 3)
+	require.NoError(t, os.RemoveAll(filepath.Join(n.home, "data", "app")))
 	visitData := func(visit func(path string, info fs.FileInfo) error) {
-		require.NoError(t, filepath.Walk(filepath.Join(n.home, "data", "blocks"),
+		require.NoError(t, filepath.Walk(filepath.Join(n.home, "data"),
 			func(path string, info fs.FileInfo, err error) error { return cmp.Or(err, visit(path, info)) }))
 	}
 	visitData(func(path string, _ fs.FileInfo) error { return os.Chown(path, serviceUserID, serviceUserID) })

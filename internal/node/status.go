@@ -36,6 +36,7 @@ func (n *node) getStatus() rpc.Status {
 	status.MayBeIsolated = status.MayBeIsolated || status.IsHalted && status.IsUnconfirmed
 	problems := []string{
 		n.describeGenesisWait(), n.syncer.GetProblem(), n.describeTruncation(), n.host.GetIdentityConflict(),
+		n.initialStateProblem,
 	}
 	if status.IsAtHaltHeight && status.IsCatchingUp {
 		problems = append(problems, "the chain has continued past halt_height; upgrade the node and remove that setting")
