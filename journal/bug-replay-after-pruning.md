@@ -18,7 +18,8 @@ segment: 16 ms for 1,000 segments, which is 16 GiB or 47 days of empty blocks. `
 **Cost.** About 25 bytes for each transaction, for good, and pruning is one block later. The built-in application records nothing.
 
 **Still open.** A node that restores a snapshot lacks the hashes of the blocks that it skips or discards (`test/known/replay_after_snapshot.py`).
-An ABCI snapshot has no list of transactions, and nothing proves a peer's list once the headers are pruned. To that node, old and new
+So does one whose `data/` was lost or restored, or pruned by an earlier release. A database outside `data/` would lack the blocks of the
+downtime, and be lost with the disk. An ABCI snapshot has no list of transactions, and nothing proves a peer's list once the headers are pruned. To that node, old and new
 bytes look the same. A search at each proposer would narrow the case to chains whose proposer has also restored, but costs disk
 reads for every transaction of the chain.
 
