@@ -20,3 +20,5 @@ container with one volume has no other disk.
 
 An independent check restored a home of the previous release, whose position files are empty. Such a file now counts as copied if its
 birth time is later than its modification time.
+
+Another check found that commands on stopped homes ignored the external marker. They now read it too.

@@ -45,9 +45,10 @@ func formatCommandLine(arguments []string) string {
 // newSignerOptions asks for the passphrase at most once: twice over if confirm is set.
 func newSignerOptions(confirm bool) admin.Options {
 	return admin.Options{
-		Environment: platform.NewProduction(),
-		ReadSecret:  sync.OnceValues(func() (keystore.Secret, error) { return keystore.ReadSecret(confirm) }),
-		Invocation:  control.Invocation{ID: rand.Text(), CommandLine: formatCommandLine(os.Args[1:])},
+		Environment:    platform.NewProduction(),
+		ReadSecret:     sync.OnceValues(func() (keystore.Secret, error) { return keystore.ReadSecret(confirm) }),
+		StateDirectory: server.GetUserStateDirectory(),
+		Invocation:     control.Invocation{ID: rand.Text(), CommandLine: formatCommandLine(os.Args[1:])},
 	}
 }
 

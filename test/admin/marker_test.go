@@ -2,7 +2,11 @@
 
 package admin_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestHomeThatIsRenamedBackCountsAsRestored(t *testing.T) {
 	d := newDeployment(t)
@@ -16,7 +20,10 @@ func TestHomeThatIsRenamedBackCountsAsRestored(t *testing.T) {
 	for _, step := range [][2]string{{"true", "intact"}, {"rm -r main/a; mv backup main/a", "restored"}} {
 		d.stop("main/a", "primary", "standby")
 		d.Run(step[0])
+		_, err := d.Try("haltsafe key generate --home $ADMIN --chain-id other " + step[1])
+		require.Equal(t, step[1] == "intact", err == nil, "only an intact log admits an offline change: %v", err)
 		d.start("main/a")
-		d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq -r '.keys[0].state'", "^"+step[1]+"$")
+		d.waitForOutput(`haltsafe signer status --home $ADMIN --json |
+			jq -r '.keys[] | select(.name == "validator").state'`, "^"+step[1]+"$")
 	}
 }

@@ -75,3 +75,17 @@ func TestResetOfMigrationSourceNeedsFormerHeight(t *testing.T) {
 	d.requireFailure(pinReset+"$ADMIN", "--former-height HEIGHT")
 	d.Run(pinReset + "$NEW_ADMIN")
 }
+
+func TestPinWithFormerHeightIsUndone(t *testing.T) {
+	d := launchWithImportedKey(t, blockingPower)
+	d.stop("outsider", "main/a")
+	signatures := d.readSignatures("main")
+	d.Run(`rm -r main/a/data; sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json`)
+	d.start("main/a")
+	d.runf("haltsafe signer pin --home $ADMIN --genesis draft.json --stop-signing --former-height %d",
+		signatures[len(signatures)-1].Message.Height)
+	d.Run(pinReset + "$ADMIN")
+	d.start("outsider")
+	d.waitForPrecommit()
+	d.requireNoDoubleSignature()
+}

@@ -28,6 +28,8 @@ type Options struct {
 	IsReadOnly bool
 	// IsOffline states that no copy of the homes beside the admin home runs at an address that does not answer.
 	IsOffline bool
+	// StateDirectory is that of server.Options, for those homes.
+	StateDirectory string
 	// ReportOfflineChange, if set, is called after a change has been written to stopped homes beside the admin home.
 	ReportOfflineChange func()
 }

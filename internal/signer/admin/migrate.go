@@ -84,9 +84,9 @@ func copyKeys(
 			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and the source %v, "+
 				"so nothing was changed: correct it with `haltsafe signer pin`", pinned.GenesisHash, key.ChainID, root.GenesisHash)
 		}
-		// A pin closes the former slots only of the keys that its cluster has.
-		copied, isCopied := target.GetRegistry().Keys[key.ID()]
-		if found && isPinned && pinned.GenesisHash != root.GenesisHash && (!isCopied || copied.Removed) {
+		// The target's own record says nothing about the lost cluster's votes.
+		_, isStated := target.GetRegistry().Marks[key.ID()].UnusedHeights[root.GenesisHash]
+		if found && isPinned && pinned.GenesisHash != root.GenesisHash && !isStated {
 			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and key %q may have signed for %v, "+
 				"so nothing was changed: recover it to a cluster without a pin of that chain, and run `haltsafe signer pin` there",
 				pinned.GenesisHash, key.ChainID, key.Name, root.GenesisHash)

@@ -48,7 +48,7 @@ func (a *Admin) readMarks(
 	}
 	statuses := map[protocol.KeyID][]*protocol.KeyStatus{}
 	for _, replica := range stopped {
-		logged, err := replication.ReadMarks(replica.records)
+		logged, err := replication.ReadMarks(a.GetRegistry().Cluster.ID, replica.records)
 		if err != nil {
 			return nil, fmt.Errorf("read the log of %s: %w", replica.home.Path, err)
 		}
@@ -64,30 +64,36 @@ func (c *change) closeFormerSlots(
 	keys []registry.Key, statuses map[protocol.KeyID][]*protocol.KeyStatus,
 	existing registry.TrustRoot, genesisHash chain.Hash, formerHeight *int64,
 ) error {
+	var unusedHeight int64
+	if formerHeight != nil && *formerHeight > 0 {
+		if existing.GenesisHash != genesisHash && *formerHeight < existing.Height-1 {
+			return fmt.Errorf("--former-height is %d, but the replicas have verified block %d", *formerHeight, existing.Height-1)
+		}
+		unusedHeight = *formerHeight + firstUnusedHeightOffset
+	}
 	var unknownNames []string
 	for _, key := range keys {
-		var closed protocol.ProtectionState
-		isChanged, knownCount := false, 0
+		mark, knownCount := registry.Mark{UnusedHeights: map[chain.Hash]int64{}}, 0
 		for _, status := range statuses[key.ID()] {
-			isForeign := cmp.Or(status.GenesisHash, existing.GenesisHash) != genesisHash
-			isChanged, closed = isChanged || isForeign, closed.Merge(status.WithoutLock())
-			if !isForeign || status.HasFinalMark {
+			mark.ProtectionState = mark.Merge(status.WithoutLock())
+			loggedHash := cmp.Or(status.GenesisHash, existing.GenesisHash)
+			if loggedHash != genesisHash {
+				mark.UnusedHeights[loggedHash] = unusedHeight
+			}
+			if loggedHash == genesisHash || status.HasFinalMark || slices.Contains(status.FormerGenesisHashes, genesisHash) {
 				knownCount++
 			}
 		}
-		switch {
-		case !isChanged:
+		if len(mark.UnusedHeights) == 0 {
 			continue
-		case protocol.IsMajority(knownCount, len(c.Cluster.Members)):
-		case formerHeight == nil:
-			unknownNames = append(unknownNames, key.Name)
-		case *formerHeight > 0:
-			mark := chain.Position{Height: *formerHeight + firstUnusedHeightOffset}
-			closed = closed.Merge(protocol.ProtectionState{HighWaterMark: mark})
 		}
-		if closed != (protocol.ProtectionState{}) {
-			c.Marks[key.ID()] = closed
+		if formerHeight == nil {
+			mark.UnusedHeights = nil
+			if !protocol.IsMajority(knownCount, len(c.Cluster.Members)) {
+				unknownNames = append(unknownNames, key.Name)
+			}
 		}
+		c.Marks[key.ID()] = mark
 	}
 	if len(unknownNames) == 0 {
 		return nil
@@ -107,7 +113,7 @@ func (a *Admin) saveMarksAboveChain(ctx context.Context, chainID string) error {
 		for id := range statuses {
 			for _, status := range statuses[id] {
 				if status.GetMarkAbove(max(current.TrustRoots[chainID].Height, status.ProvenHeight)).Height > 0 {
-					next.Marks[id] = next.Marks[id].Merge(status.WithoutLock())
+					next.Marks[id] = registry.Mark{ProtectionState: next.Marks[id].Merge(status.WithoutLock())}
 				}
 			}
 		}

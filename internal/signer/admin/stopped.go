@@ -39,7 +39,8 @@ func (a *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error
 		if err != nil || replicaHome.GetRegistry().Cluster.ID != cluster.ID {
 			break
 		}
-		log, recovery, err := wal.Open(a.options.Environment.FS, replicaHome.Join(home.DataDirectory))
+		markerPath, _ := replicaHome.CreateExternalMarker(a.options.StateDirectory) // The replica reports an error.
+		log, recovery, err := wal.OpenWithMarker(a.options.Environment.FS, replicaHome.Join(home.DataDirectory), markerPath)
 		if err != nil {
 			break
 		}

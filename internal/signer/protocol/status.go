@@ -103,6 +103,8 @@ type KeyStatus struct {
 	Machines Machines `json:"machines,omitzero"`
 	// HasFinalMark means that the record covers all that the key has signed. Nodes do not get it.
 	HasFinalMark bool `json:"has_final_mark,omitempty"`
+	// FormerGenesisHashes are those whose state the log retains. It covers all that the key has signed here since.
+	FormerGenesisHashes []chain.Hash `json:"former_genesis_hashes,omitempty"`
 	// Starting means that the log does not hold this process yet.
 	Starting bool `json:"starting,omitempty"`
 	// Retired means that the key has been given up under the claim in force.

@@ -40,7 +40,7 @@ type Registry struct {
 	// TrustRoots are indexed by chain ID.
 	TrustRoots map[string]TrustRoot `json:"trust_roots,omitempty"`
 	// Marks close the slots that native keys have used for a former genesis. No proof can restore them.
-	Marks map[protocol.KeyID]protocol.ProtectionState `json:"marks,omitempty"`
+	Marks map[protocol.KeyID]Mark `json:"marks,omitempty"`
 	// StockRoots are those of stock chains.
 	StockRoots  map[string]chainwatch.TrustRoot     `json:"stock_roots,omitempty"`
 	ClaimFloors map[protocol.KeyID]lease.ClaimFloor `json:"claim_floors,omitempty"`
@@ -109,7 +109,7 @@ func (r *Registry) NewChange() *Registry {
 	return &Registry{
 		Version: FormatVersion, Cluster: r.Cluster, Keys: map[protocol.KeyID]Key{}, Credentials: map[string]Credential{},
 		Attachments: map[string]Attachment{}, TrustRoots: map[string]TrustRoot{}, RevokedNames: map[string]bool{},
-		Marks:      map[protocol.KeyID]protocol.ProtectionState{},
+		Marks:      map[protocol.KeyID]Mark{},
 		StockRoots: map[string]chainwatch.TrustRoot{}, ClaimFloors: map[protocol.KeyID]lease.ClaimFloor{},
 	}
 }

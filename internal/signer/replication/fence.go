@@ -15,6 +15,9 @@ func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) pr
 	key := request.key
 	reply := protocol.VoteReply{Outcome: outcome, Lock: key.GetProtectionState().Lock}
 	switch group := key.GetGroupAt(request.Height); {
+	case request.Height < r.minimumMarks[key.id].MinHeight:
+		reply.Reason = fmt.Sprintf("request %v is %v: the key may have signed heights below %d for a former genesis",
+			request.Message, outcome, r.minimumMarks[key.id].MinHeight)
 	case outcome != protocol.OutcomeFenced:
 		reply.Reason = fmt.Sprintf("request %v is %v: the mark is %v", request.Message, outcome, key.GetHighWaterMark())
 		if proven := key.chain.GetProvenHeight(); proven > request.Height {

@@ -3,7 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -28,8 +27,13 @@ func (r *Replica) getFormerState(genesisHash chain.Hash) *formerState {
 	return former
 }
 
-func (r *Replica) hasFormerRecord(id protocol.KeyID) bool {
-	return slices.ContainsFunc(r.formerStates, func(former *formerState) bool { return former.records[id] != nil })
+func (r *Replica) listFormerGenesisHashes(key *keyState) (hashes []chain.Hash) {
+	for _, former := range r.formerStates {
+		if former.records[key.id] != nil && key.HasFinalMark(true) {
+			hashes = append(hashes, former.genesisHash)
+		}
+	}
+	return hashes
 }
 
 // exchangeChain replaces logged with the former state of pinnedHash, or with none.

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -27,13 +28,25 @@ func (k *keyState) hasMarkAboveChain() bool {
 }
 
 // SetMinimumMarks raises the marks of native keys, also of those that are added later, to the configured ones.
-func (r *Replica) SetMinimumMarks(marks map[protocol.KeyID]protocol.ProtectionState) {
+func (r *Replica) SetMinimumMarks(marks map[protocol.KeyID]MinimumMark) {
 	r.minimumMarks = marks
-	for id, mark := range marks {
+	for id := range marks {
 		if key := r.findKey(id); key != nil && !key.Stock {
-			r.closeSlots(key, mark)
+			r.applyMinimumMark(key)
 		}
 	}
+}
+
+// MinimumMark is what the configuration closes for a key.
+type MinimumMark struct {
+	protocol.ProtectionState
+	// MinHeight is that of safety.MinimumHeightSet.
+	MinHeight int64
+}
+
+func (r *Replica) applyMinimumMark(key *keyState) {
+	r.closeSlots(key, r.minimumMarks[key.id].ProtectionState)
+	r.mustApply(key, safety.MinimumHeightSet{Height: r.minimumMarks[key.id].MinHeight})
 }
 
 func (r *Replica) closeSlots(key *keyState, closed protocol.ProtectionState) {
@@ -46,15 +59,15 @@ func (r *Replica) closeSlots(key *keyState, closed protocol.ProtectionState) {
 // initializeKey also has an imported mark copied to the configuration.
 func (r nativePolicy) initializeKey(key *keyState, command *protocol.Initialize) error {
 	err := r.apply(key, safety.Initialized{Initialize: command})
-	if key.hasMarkAboveChain() && key.GetProtectionState().WithoutLock() != r.minimumMarks[key.id] {
+	if key.hasMarkAboveChain() && key.GetProtectionState().WithoutLock() != r.minimumMarks[key.id].ProtectionState {
 		r.emitEvent(key, EventTrustRoot, fmt.Sprintf("mark %v is above the trusted height", key.GetHighWaterMark()))
 	}
 	return err
 }
 
-// ReadMarks returns the ProtectionState, GenesisHash and HasFinalMark of each key in the log of a stopped replica.
-func ReadMarks(records [][]byte) (map[protocol.KeyID]*protocol.KeyStatus, error) {
-	r := &Replica{}
+// ReadMarks returns what a pin needs of the status of each key in the log of a stopped replica.
+func ReadMarks(clusterID chain.Hash, records [][]byte) (map[protocol.KeyID]*protocol.KeyStatus, error) {
+	r := &Replica{process: safety.Process{ClusterID: clusterID}}
 	r.logState = newLogState(&r.process)
 	if err := r.replayLog(records); err != nil {
 		return nil, err
@@ -63,7 +76,7 @@ func ReadMarks(records [][]byte) (map[protocol.KeyID]*protocol.KeyStatus, error)
 	for id, key := range r.records {
 		statuses[id] = &protocol.KeyStatus{
 			ProtectionState: key.GetProtectionState(), GenesisHash: key.GetGenesisHash(),
-			HasFinalMark: key.HasFinalMark(r.hasFormerRecord(id)),
+			HasFinalMark: key.HasFinalMark(false), FormerGenesisHashes: r.listFormerGenesisHashes(key),
 		}
 	}
 	return statuses, nil

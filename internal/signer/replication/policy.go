@@ -48,7 +48,7 @@ func (r nativePolicy) startKey(key *keyState) {
 	if key.chain.root.Height == 0 {
 		key.trustError = errUnpinned
 	}
-	r.closeSlots(key, r.minimumMarks[key.id])
+	r.applyMinimumMark(key)
 	r.noteReceivedPendingClaims(key)
 	key.verifier = &keyVerifier{key: key.Key, chain: key.chain.verifier}
 	key.publishView()

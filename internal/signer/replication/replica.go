@@ -68,7 +68,7 @@ type Replica struct {
 	activeKeys   []*keyState
 	connections  map[ConnectionID][]*attachment
 	peers        []*peer
-	minimumMarks map[protocol.KeyID]protocol.ProtectionState
+	minimumMarks map[protocol.KeyID]MinimumMark
 	// verifiers maps the ID of each active key of a Haltsafe chain to its *keyVerifier.
 	verifiers sync.Map
 

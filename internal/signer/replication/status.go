@@ -46,7 +46,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	status := r.buildKeyStatus(key)
 	status.Missed = slices.Clone(key.missed)
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt()
-	status.HasFinalMark = key.HasFinalMark(r.hasFormerRecord(id))
+	status.HasFinalMark, status.FormerGenesisHashes = key.HasFinalMark(false), r.listFormerGenesisHashes(key)
 	carried := key.chain.GetCarriedClaims()
 	status.PendingDigest = carried.Digest
 	// A migration takes the list as a promise.

@@ -69,6 +69,8 @@ type KeyState struct {
 	// droppedSequence is that of the last claim that forgetClaims has dropped. No claim admits a process twice.
 	droppedSequence uint64
 	provenHeight    int64
+	// minHeight is that of MinimumHeightSet.
+	minHeight int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.
 	nonce uint64
 	// isVetoed means that a process with the identity of GetRequester is running.

@@ -53,6 +53,9 @@ func (k nativePolicy) initializeKey(command *protocol.Initialize) {
 }
 
 func (k nativePolicy) checkRecord(request *protocol.AcceptRequest) Decision {
+	if request.Height < k.minHeight {
+		return refuse(protocol.OutcomeClosed)
+	}
 	return k.record.Check(request)
 }
 

@@ -87,8 +87,17 @@ func (e Initialized) apply(k *KeyState) error {
 // isRelaunched says that the log has been in use since a change of genesis, at which earlier slots were closed.
 func (k *KeyState) HasFinalMark(isRelaunched bool) bool {
 	hasLeft := k.latest != nil && (k.IsForeign(k.latest) || k.IsRetired(k.latest) || k.hasMoved(k.latest))
-	hasLeft = hasLeft || k.foreignHeight >= max(1, k.GetHighWaterMark().Height)
+	hasLeft = hasLeft || k.foreignHeight >= max(1, k.GetHighWaterMark().Height) ||
+		k.migration.Claim != nil && k.migration.Claim.ClusterID != k.process.ClusterID
 	return (k.provenance == protocol.ProvenanceComplete || isRelaunched) && !k.isMissingSignature() && !hasLeft
+}
+
+// MinimumHeightSet closes the heights below Height. That holds for the current genesis only, so it is not logged.
+type MinimumHeightSet struct{ Height int64 }
+
+func (e MinimumHeightSet) apply(k *KeyState) error {
+	k.minHeight = e.Height
+	return nil
 }
 
 // MarkRaised closes the slots up to Mark, and FencedRounds.

@@ -67,3 +67,21 @@ func TestRetirementEndsMembership(t *testing.T) {
 	f.applyEvent(safety.LeaseSurrendered{})
 	require.False(t, f.GetLatestGroup().IsMember())
 }
+
+func TestMarkIsNotFinalAtSourceOfMigration(t *testing.T) {
+	for _, cluster := range []chain.Hash{ownCluster, otherCluster} {
+		f := newFixture(t)
+		f.restartProcess(func(stored *signerpb.LogKey) {
+			stored.Migration = protocol.EncodeJSON(protocol.Migration{Claim: f.newClaim(2, cluster, otherMembers)})
+		})
+		require.Equal(t, cluster == ownCluster, f.HasFinalMark(false))
+	}
+}
+
+func TestMinimumHeightClosesLowerHeightsOnly(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	for _, minHeight := range []int64{4, 3} {
+		f.applyEvent(safety.MinimumHeightSet{Height: minHeight})
+		require.Equal(t, minHeight == 3, f.CheckForwarded(f.newRequest(3, 0, chain.StepPrevote, blockX)).IsAllowed())
+	}
+}

@@ -41,6 +41,10 @@ func newIdentityHome(t *testing.T) (path string, withoutUUID, withUUID chain.Has
 func requireIdentity(t *testing.T, path string, records [][]byte, readUUID func() (string, error)) chain.Hash {
 	identity, err := resolveIdentity(path, ":26680", records, readUUID)
 	require.NoError(t, err)
+	platformUUID, _ := readUUID()
+	expected, err := computeIdentity(filepath.Join(path, home.DataDirectory), ":26680", platformUUID)
+	require.NoError(t, err)
+	require.Equal(t, expected, identity.Fingerprint, "the announced identity must cover the UUID")
 	return cmp.Or(identity.Identity, identity.Fingerprint)
 }
 

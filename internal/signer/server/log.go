@@ -2,17 +2,13 @@ package server
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
-	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
 )
 
@@ -34,7 +30,7 @@ func openLog(
 	replicaHome *home.Home,
 	stateDirectory string,
 ) (*wal.Log, wal.Recovery, error) {
-	markerPath, err := createExternalMarker(replicaHome, stateDirectory)
+	markerPath, err := replicaHome.CreateExternalMarker(stateDirectory)
 	if err != nil {
 		environment.Logger.Warn("XDG_STATE_HOME is not writable, so an earlier home that is renamed back may go unnoticed",
 			"error", err)
@@ -47,25 +43,6 @@ func openLog(
 		}
 		time.Sleep(lockRetryInterval)
 	}
-}
-
-// createExternalMarker returns the path of a file that all copies of the replica's home at its path share, or "".
-func createExternalMarker(replicaHome *home.Home, stateDirectory string) (string, error) {
-	if stateDirectory == "" {
-		return "", nil
-	}
-	replicaKey, keyErr := replicaHome.ReadReplicaKey()
-	homePath, pathErr := filepath.Abs(replicaHome.Path)
-	if err := errors.Join(keyErr, pathErr, os.MkdirAll(stateDirectory, 0o700)); err != nil {
-		return "", err
-	}
-	digest := sha256.Sum256(fmt.Append(nil, keystore.PrivateKey(replicaKey).GetPublicKey(), homePath))
-	path := filepath.Join(stateDirectory, fmt.Sprintf("%x.position", digest))
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return path, err
-	}
-	return path, file.Close()
 }
 
 // logWriter does the group commit: whatever the Replica accepts during one write forms the next.

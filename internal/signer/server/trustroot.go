@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
@@ -24,7 +25,12 @@ func configureTrustRoots(config *replication.Config, contents *registry.Registry
 // applyTrustRoots needs the mutex. It returns the ID of a chain for which the administrator has pinned another
 // genesis or replaced a refused pin, which takes a restart, or "".
 func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID string) {
-	s.replica.SetMinimumMarks(contents.Marks)
+	marks := map[protocol.KeyID]replication.MinimumMark{}
+	for id, mark := range contents.Marks {
+		minHeight := mark.GetMinimumHeight(contents.TrustRoots[contents.Keys[id].ChainID].GenesisHash)
+		marks[id] = replication.MinimumMark{ProtectionState: mark.ProtectionState, MinHeight: minHeight}
+	}
+	s.replica.SetMinimumMarks(marks)
 	current := s.replica.GetTrustRoots()
 	for chainID, root := range contents.TrustRoots {
 		if s.replica.IsTrustRootRefused(chainID) {
@@ -50,7 +56,9 @@ func (s *server) runTrustRootWriter(ctx context.Context) {
 		s.mutex.Unlock()
 		current := s.home.GetRegistry()
 		next := current.NewChange()
-		next.Marks = marks
+		for id, mark := range marks {
+			next.Marks[id] = registry.Mark{ProtectionState: mark}
+		}
 		for chainID, root := range roots {
 			entry := current.TrustRoots[chainID]
 			entry.TrustRoot = root
