@@ -44,6 +44,7 @@ func TestTrustValidatorsOfInitChainAfterLossOfData(t *testing.T) {
 		}
 	}
 	reopenState := func() {
+		_ = n.tasks.Wait() // It reports the closed connections.
 		n.tasks, n.ctx = errgroup.WithContext(t.Context())
 		require.NoError(t, n.openState(execution.Config{}))
 	}
