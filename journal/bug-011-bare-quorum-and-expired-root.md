@@ -14,11 +14,10 @@ the fullest of a sample, by bisection up to the last block but one. The verifier
 
 **Cost and alternatives:** A pin was still needed once every commit with two thirds of the root's set was pruned. A node now bounds each
 validator's power over all sets since its last link, and adds a link before a commit that one of them might reject
-(`TestEveryFormerValidatorSetAcceptsNextLink`). The bounds are in memory, so a restart after a change of stake adds a link too. A link at
+(`TestEveryFormerValidatorSetAcceptsNextLink`). The bounds are in memory, so a restart adds a link too. A link at
 every change would cost gigabytes a day, and accepting less than two thirds would admit forgeries by former validators.
 
-**Still open:** commits that an earlier release has pruned or a snapshot has skipped, and a change of stake that is exactly undone before a
-restart (`test/known/expired_root_after_pruning.py`).
+**Still open:** commits that an earlier release has pruned or a snapshot has skipped (`test/known/expired_root_after_pruning.py`).
 
 A path of more than 64 links also needed a pin. The replica now raises its root to where the links have led, and asks for the rest
 (`TestTrustRootAdvancesInStepsOfLinks`).

@@ -25,10 +25,10 @@ func (r *powerRange) checkCommit(link *store.Link, state *chain.State, commit *c
 	r.addSet(signers)
 	r.lastHeight = state.Height
 	switch {
-	case !r.hasChanged:
-		return true
 	case !isContinuous && state.Height > r.linkHeight+2:
 		return false // A restart has lost the sets in between.
+	case !r.hasChanged:
+		return true
 	}
 	var signedPower, absentPower int64
 	for _, power := range r.maxPowers {

@@ -49,3 +49,16 @@ func TestEveryFormerValidatorSetAcceptsNextLink(t *testing.T) {
 		require.Error(t, err, "one link suffices")
 	}
 }
+
+// The set may have changed, and changed back, before the restart.
+func TestRestartAddsLinkAlthoughValidatorSetIsEqual(t *testing.T) {
+	network, options := executiontest.NewNetwork(t, 0, 1), executiontest.Options{FS: vfs.NewMem()}
+	node := network.StartNode(t, options)
+	node.CommitTransferBlocks(t, 6, 1)
+	require.NoError(t, node.Close())
+	node = network.StartNode(t, options)
+	node.CommitTransferBlocks(t, 6, 1)
+	link, err := node.Store.LoadLinkThrough(12)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, link.Header.Height)
+}
