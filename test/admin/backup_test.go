@@ -72,7 +72,7 @@ func TestRemovingKeyWithRolledBackRecordNeedsBackup(t *testing.T) {
 	d.start("outsider", "primary")
 	d.waitForPrecommit()
 	d.stop("primary", "main/a")
-	d.Run("rm -f main/a/data{.position,/POSITION-*}; cp empty/log.? main/a/data")
+	d.Run("rm -f state/*/* main/a/data{.position,/POSITION-*}; cp empty/log.? main/a/data")
 	d.start("main/a")
 	d.waitForStatus("key validator: no node is connected")
 	d.requireFailure("haltsafe key remove validator --yes --home $ADMIN", `last copy of key "validator"`)

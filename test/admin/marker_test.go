@@ -10,7 +10,6 @@ import (
 
 func TestHomeThatIsRenamedBackCountsAsRestored(t *testing.T) {
 	d := newDeployment(t)
-	d.Export("XDG_STATE_HOME", d.Join("state"))
 	d.startCluster("main", "a")
 	d.launchChain(minorPower)
 	d.stop("main/a")

@@ -169,7 +169,7 @@ func (r *randomRun) restoreReplicas(names []string) {
 		"rm -rf %s/data; cp -a %s.data %[1]s/data",
 		"mkdir -p %s/data; cp -a %s.data/. %[1]s/data",
 		// This leaves no evidence, like the rollback of a block device.
-		"mkdir -p %s/data; rm -f %[1]s/data{.position,/POSITION-*}; cp %s.data/log.? %[1]s/data",
+		"mkdir -p %s/data; rm -f state/*/* %[1]s/data{.position,/POSITION-*}; cp %s.data/log.? %[1]s/data",
 	)
 	r.stop(names...)
 	for _, name := range names {

@@ -63,8 +63,7 @@ func New(t *testing.T, executable string) *Shell {
 	require.NoError(t, err)
 	shell.Export(keystore.PassphraseFileVariable, shell.Join("passphrase"))
 	shell.Export(server.PlatformUUIDVariable, "test")
-	// Without an external marker, a test can roll a home back silently.
-	shell.Export(server.StateHomeVariable, os.DevNull)
+	shell.Export(server.StateHomeVariable, shell.Join("state"))
 	shell.Export("PATH", filepath.Dir(executable)+":"+os.Getenv("PATH"))
 	return shell
 }

@@ -156,7 +156,8 @@ func rollBackWithinHalt(n *network) {
 	n.Run("cp -a cluster backup")
 	n.Run("mkdir node0/data/cs.wal; touch node0/data/cs.wal/wal")
 	n.startNode(n.nodes[0])
-	n.loseLogsOfLastVote(keys, "rm -f cluster/$r/data{.position,/POSITION-*}; cp backup/$r/data/log.? cluster/$r/data")
+	n.loseLogsOfLastVote(keys,
+		"rm -f state/*/* cluster/$r/data{.position,/POSITION-*}; cp backup/$r/data/log.? cluster/$r/data")
 }
 
 // loseLogsOfLastVote runs restoreScript for each replica r, once the first node has a prevote in its consensus log. The

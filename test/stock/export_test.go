@@ -264,7 +264,8 @@ func upgradeWithReturnedKey(n *mockNetwork) {
 func upgradeWithLogFromBeforeExport(n *mockNetwork) {
 	n.startSigning()
 	n.Run("cp -a cluster backup; " + exportAndSaveScript)
-	n.restartWithEarlierExport("rm -f cluster/$r/data{.position,/POSITION-*}; cp backup/$r/data/log.? cluster/$r/data; ")
+	n.restartWithEarlierExport(
+		"rm -f state/*/* cluster/$r/data{.position,/POSITION-*}; cp backup/$r/data/log.? cluster/$r/data; ")
 	n.requireRetired("cluster")
 }
 

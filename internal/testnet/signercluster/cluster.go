@@ -109,7 +109,7 @@ func (c *Cluster) StartReplica(replica, home string) error {
 	process := supervisor.NewProcess(supervisor.Command{
 		Executable: c.Executable, LogPath: c.GetLogPath(replica),
 		Environment: []string{
-			c.getEnvironment(), server.PlatformUUIDVariable + "=test", server.StateHomeVariable + "=" + os.DevNull,
+			c.getEnvironment(), server.PlatformUUIDVariable + "=test", server.StateHomeVariable + "=" + c.Join("state"),
 		},
 		Arguments: []string{"signer", "start", "--home", home, "--metrics-listen", c.GetMetricsAddress(replica)},
 	})
