@@ -10,7 +10,8 @@
 verified the height. It also begins one for a cluster that recovers the key from that target. The source's status names the migration.
 
 **Tests:** spec/attester.pml with `LIVE_MIGRATION`, `TestAttesterThatHasSignedItsMigrationStoresNoClaim`,
-`TestLostTargetOfSignedMigrationIsReplacedDuringAnotherHandover`, `TestSourceReportsInterruptedMigration`.
+`TestLostTargetOfSignedMigrationIsReplacedDuringAnotherHandover`, `TestTargetThatReturnsIsPreferredToAbandonedRecovery`,
+`TestSourceReportsInterruptedMigration`, and with the real binary `TestInterruptedMigrationDoesNotBlockHandover`.
 
 **Cost and alternatives:** With a lost target the chain waits for `signer recover`. It would anyway two blocks later, when the signed claim
 takes effect. Counting the source while its target is unreachable was rejected: a target that is only cut off would return without the claim.

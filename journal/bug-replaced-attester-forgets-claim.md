@@ -23,6 +23,7 @@ attests at best as restored, and signs no migration. Restored power completes no
 rejected: its merge contests rival first claims, and claims that a lagging peer lacks.
 
 A cluster with one new log and one absent replica signs as before, but counts as restored in a halt and cannot migrate, until the absent one
-starts or is replaced. Making admission wait was rejected: it would stop the key on a live chain. Limiting a handover to the heights of its
+starts or is replaced. Its status says so (`TestReplicaThatAwaitsPendingClaimsIsReported`), and that of a waiting signer names restored attesters.
+Making admission wait was rejected: it would stop the key on a live chain. Limiting a handover to the heights of its
 storage proof would also cover an attester that loses the logs of a majority, which the fault model counts as restored. It was rejected
 again, because most handovers would need a renewal at their third block.

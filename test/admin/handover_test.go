@@ -3,9 +3,15 @@
 package admin_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 )
 
 func TestReplacedReplicaAwaitsPendingClaimsOfAbsentPeer(t *testing.T) {
@@ -26,7 +32,7 @@ func TestReplacedReplicaAwaitsPendingClaimsOfAbsentPeer(t *testing.T) {
 	d.Run("rm -r outside/a/data")
 	d.start("outside/a")
 	const getOutsideStatus = "haltsafe signer status --home outside/admin"
-	d.waitForOutput(getOutsideStatus, `100.0%\s+restored`)
+	d.waitForOutput(getOutsideStatus, `(?s)100.0%\s+restored.*`+d.publicKey.Address().String())
 	d.start("main/b")
 	d.waitForOutput(getOutsideStatus, `25.0%\s+continuous`)
 }
@@ -76,13 +82,46 @@ func TestFirstRecoveryVetoesSecond(t *testing.T) {
 	d := launchWithImportedKey(t, minorPower)
 	d.haltChain()
 	d.stop("main/a")
-	for _, step := range [][2]string{{"first", "1 of 1 keys can sign"}, {"second", `has\s+vetoed`}} {
+	for _, step := range [][2]string{
+		{"first", "1 of 1 keys can sign"}, {"second", `(?s)0 of 1 keys can.*has\s+vetoed`},
+	} {
 		cluster, expected := step[0], step[1]
-		d.startCluster(cluster, "a")
+		d.startCluster(cluster, replicaNames...)
 		d.Start("recover", "haltsafe signer recover --home $ADMIN --credentials nodes --to "+cluster+"/admin")
 		getStatus := "haltsafe signer status --home " + cluster + "/admin"
 		d.waitForOutput(getStatus, "confirm-moved")
 		d.runf("haltsafe signer confirm-moved --home %s/admin", cluster)
 		d.waitForOutput(getStatus, expected)
 	}
+}
+
+func TestInterruptedMigrationDoesNotBlockHandover(t *testing.T) {
+	d := launchWithImportedKey(t, blockingPower)
+	d.startCluster("next", "a")
+	d.startCluster("outside-next", "a")
+	d.Run(migrateOutsider + " --prepare")
+	stopOutsider := d.haltChain()
+
+	// No timeout of the command would end it exactly between the signing and the retirement.
+	openHome := func(cluster string) *admin.Admin {
+		home, err := admin.Open(d.Join(cluster+"/admin"), admin.Options{
+			Environment: platform.NewProduction(),
+			ReadSecret:  func() (keystore.Secret, error) { return keystore.ReadSecretFile(d.Join("passphrase")) },
+		})
+		require.NoError(t, err)
+		return home
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	options := admin.MigrateOptions{ReportProgress: func(waiting map[string]string) {
+		if waiting["validator"] == "the source to sign the claim" {
+			cancel()
+		}
+	}}
+	require.ErrorIs(t, admin.MigrateKeys(ctx, openHome("outside"), openHome("outside-next"), options), context.Canceled)
+
+	d.handOverToNext()
+	stopOutsider()
+	d.start("outsider")
+	d.waitForPrecommit()
 }

@@ -86,3 +86,11 @@ func TestWaitForReusedKeyNamesItsChain(t *testing.T) {
 	require.Contains(t, explained["old"], "if chain test-1 has ended")
 	require.Equal(t, "a node", explained["other"])
 }
+
+func TestReplicaThatAwaitsPendingClaimsIsReported(t *testing.T) {
+	report := reportKey(func(status *protocol.KeyStatus) {
+		status.State, status.AwaitsPendingClaims = protocol.StateContinuous, status.Replica.Index == 0
+	})
+	require.Equal(t, protocol.StateRestored, report.State)
+	require.Contains(t, diagnoseKey(report)[0].Summary, "counts as restored on a,")
+}

@@ -185,6 +185,14 @@ func diagnoseKey(key KeyReport) []Problem {
 	if problem := diagnoseNodes(key); problem.Summary != "" {
 		problems = append(problems, problem)
 	}
+	if len(key.awaitingReplicas) > 0 {
+		problems = append(problems, Problem{
+			Severity: SeverityNotice, Remedy: "Start, upgrade or replace the absent peer. Until then a halt needs more power " +
+				"online, and the key cannot migrate.",
+			Summary: "counts as restored on " + strings.Join(key.awaitingReplicas, ", ") +
+				", which has not heard both peers since its log was lost",
+		})
+	}
 	if key.isSignedAway {
 		problems = append(problems, Problem{
 			Severity: SeverityNotice, Summary: "migration in progress; in a halt, other validators' migrations may wait for it",

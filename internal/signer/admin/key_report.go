@@ -61,6 +61,8 @@ type KeyReport struct {
 	hasPendingClaim bool
 	awaitsStake     bool
 	isSpare         bool
+	// awaitingReplicas have a new or restored log, and have not heard both peers since.
+	awaitingReplicas []string
 	// isSignedAway also covers a claim that only some replicas have signed, but only at its source.
 	isSignedAway bool
 	// isAboutToArrive means that the source of a live migration signs its last heights, and hasJustArrived that the key
@@ -77,6 +79,9 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		report.ProtectionState = report.Merge(status.ProtectionState)
 		if position == 0 || status.State < report.State {
 			report.State = status.State
+		}
+		if status.AwaitsPendingClaims && status.Fence == nil {
+			report.State, report.awaitingReplicas = protocol.StateRestored, append(report.awaitingReplicas, member.Name)
 		}
 		report.LockWait = cmp.Or(report.LockWait, status.LockWait)
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)

@@ -32,12 +32,17 @@ const retirementDelay = 5 * time.Second
 // maxRetirementDelay bounds the longer delay of a slow chain, which is three times its last block interval.
 const maxRetirementDelay = 3 * retirementDelay
 
+// haltReportDelay completes retirementDelay if no new height has been seen: nodes report a halt after about 3 s.
+const haltReportDelay = 2 * time.Second
+
 // chainProgress holds the greatest height of a mark on one chain, when it was first read, and when it last rose.
 type chainProgress struct {
 	height                int64
 	firstTime, raisedTime time.Time
 	// interval separates the last two rises.
 	interval time.Duration
+	// liveTime is when a key's nodes last reported no halt.
+	liveTime time.Time
 }
 
 // migrationDriver executes the steps of migration.Plan for native keys.
@@ -147,9 +152,17 @@ func (d *migrationDriver) observeProgress(now time.Time, chainID string, statuse
 			progress.raisedTime = now
 		}
 	}
+	hasNode := func(status *protocol.KeyStatus) bool { return status.NodeCount > 0 }
+	isHalted := func(status *protocol.KeyStatus) bool { return status.Halted }
+	// The limit keeps one key's lagging node from delaying all keys for good.
+	if slices.ContainsFunc(statuses, hasNode) && !slices.ContainsFunc(statuses, isHalted) &&
+		now.Sub(progress.firstTime) < retirementDelay {
+		progress.liveTime = now
+	}
 	d.progress[chainID] = progress
 	delay := min(max(retirementDelay, 3*progress.interval), maxRetirementDelay)
-	return progress.raisedTime.After(progress.firstTime) && now.Sub(progress.raisedTime) < delay
+	return progress.raisedTime.After(progress.firstTime) && now.Sub(progress.raisedTime) < delay ||
+		now.Sub(progress.liveTime) < haltReportDelay
 }
 
 // advanceKeys plans and sends one step for every key.

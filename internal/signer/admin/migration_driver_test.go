@@ -30,3 +30,17 @@ func TestRetirementIsDelayedOnlyAfterNewHeight(t *testing.T) {
 	require.True(t, observeHeight(time.Minute+2*retirementDelay, "first", 10), "the chain is slow")
 	require.False(t, observeHeight(time.Minute+maxRetirementDelay, "first", 10))
 }
+
+func TestSlowFirstBlockRetiresNoKey(t *testing.T) {
+	driver, start := &migrationDriver{progress: map[string]chainProgress{}}, time.Now()
+	observeReport := func(elapsed time.Duration, isHalted bool) bool {
+		status := &protocol.KeyStatus{NodeCount: 1, Halted: isHalted}
+		status.HighWaterMark.Height = 7
+		return driver.observeProgress(start.Add(elapsed), "first", []*protocol.KeyStatus{status})
+	}
+	observeReport(0, false)
+	observeReport(3*time.Second, false)
+	require.True(t, observeReport(4*time.Second, true))
+	require.False(t, observeReport(retirementDelay, true))
+	require.False(t, observeReport(time.Minute, false), "another key's node is catching up")
+}

@@ -113,6 +113,16 @@ func (c *Challenge) ListRejectedClaims() []protocol.PendingClaim {
 	return slices.Clone(c.rejectedClaims)
 }
 
+// ListAllNonces returns the nonces of validator.
+func (c *Challenge) ListAllNonces(validator chain.Address) (nonces []uint64) {
+	for _, request := range c.wire.Requests {
+		if bytes.Equal(request.GetValidator(), validator[:]) {
+			nonces = append(nonces, request.Nonces...)
+		}
+	}
+	return nonces
+}
+
 // ListNonces returns the nonces of validator that bear one of identities.
 func (c *Challenge) ListNonces(validator chain.Address, identities ...chain.Hash) (nonces []uint64) {
 	for _, request := range c.wire.Requests {

@@ -124,7 +124,8 @@ type ChallengeRequest struct {
 // Veto says that the replica whose identity a halt proof for Nonce would assume is still running.
 type Veto struct {
 	Nonce uint64 `json:"nonce"`
-	// Process is the author's, and Signature is by its replica key or the consensus key.
+	// Process is the author's, and Signature is by its replica key. A cluster that replaces a dead one instead gives
+	// the tag of its ID, signs with the consensus key, and sets MinSequence while it is fenced.
 	Process   uint64          `json:"process"`
 	Signature chain.Signature `json:"signature"`
 	// MinSequence, unless it is zero, limits the veto to the claims from that sequence on that list Process.

@@ -39,7 +39,7 @@ type storedChallenge struct {
 
 func (r *Replica) handleChallenge(node *attachment, request *protocol.ChallengeRequest, verified *safety.MajorityRead) {
 	key := node.key
-	if vetoes := r.listVetoes(key, verified.Challenge); len(vetoes) > 0 {
+	if vetoes := key.listVetoes(verified.Challenge); len(vetoes) > 0 {
 		r.sendControl(node.connection, key.id, protocol.ReplicaControl{Vetoes: vetoes})
 	}
 	if request.VetoOnly || key.signer == nil {
@@ -62,16 +62,11 @@ func (r *Replica) handleChallenge(node *attachment, request *protocol.ChallengeR
 	}
 }
 
-// listVetoes repeats with the consensus key the vetoes of a replica that replaces a lost machine. Another replacement
-// of that machine does not know this one's replica key.
-func (r *Replica) listVetoes(key *keyState, challenge *proof.Challenge) []protocol.Veto {
-	vetoes, identity := key.ListVetoes(challenge), key.GetRequester().Identity
-	if key.signer == nil || r.process.HasIdentity(identity) {
-		return vetoes
-	}
-	for _, veto := range vetoes {
-		if slices.Contains(challenge.ListNonces(key.PublicKey.Address(), identity), veto.Nonce) {
-			veto.Signature = key.signer(veto.SignBytes(key.Key))
+func (k *keyState) listVetoes(challenge *proof.Challenge) []protocol.Veto {
+	vetoes := k.ListVetoes(challenge)
+	if k.signer != nil {
+		for _, veto := range k.ListReplacementVetoes(challenge) {
+			veto.Signature = k.signer(veto.SignBytes(k.Key))
 			vetoes = append(vetoes, veto)
 		}
 	}

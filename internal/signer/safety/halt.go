@@ -121,11 +121,19 @@ func (e VetoReceived) apply(k *KeyState) error {
 	if e.Nonce != k.nonce {
 		return nil
 	}
+	if k.key.PublicKey.Verify(e.SignBytes(k.key), e.Signature) {
+		k.handleReplacementVeto(e.Veto)
+		return nil
+	}
 	listed := k.getListingClaim(k.getCurrentGroup()).GetMember(k.process.Index)
 	isSigner := func(member chain.ClaimMember) bool {
 		return proof.IsSignedByReplica(member.ReplicaKey, e.SignBytes(k.key), e.Signature)
 	}
-	if !slices.ContainsFunc([]chain.ClaimMember{k.process.Member, listed, {ReplicaKey: k.key.PublicKey}}, isSigner) {
+	if !slices.ContainsFunc([]chain.ClaimMember{k.process.Member, listed}, isSigner) {
+		// Another replacement of the same machine vetoes with its own replica key too.
+		if k.statements.takeOver != nil {
+			return nil
+		}
 		return fmt.Errorf("veto of nonce %d is not signed by the key of replica %d", e.Nonce, k.process.Index)
 	}
 	// This process may learn the claim that the veto concerns only together with its halt proof.
@@ -148,7 +156,7 @@ func (k *KeyState) isListedProcessRunning() bool {
 func (k *KeyState) obeyVeto() {
 	const reason = "another process is running with the identity that this replica claims"
 	k.isVetoed = true
-	k.statements.deadClusterID = chain.Hash{}
+	k.statements.deadClusterID, k.statements.deadTargetSequence = chain.Hash{}, 0
 	k.renewNonce()
 	k.notify(NoticeVetoed, reason)
 	for _, group := range k.ListGroups() {

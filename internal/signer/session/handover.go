@@ -83,13 +83,20 @@ func (r *handoverRelay) findInterruptedMigration(inForce *chain.Claim) *chain.Cl
 
 // findClusters returns the connected replicas of a migration's source, and of its target or that one's replacement.
 func (r *handoverRelay) findClusters(inForce, claim *chain.Claim) (source, target base.Cluster) {
+	var replacement base.Cluster
 	for _, cluster := range r.Clusters {
 		switch id := cluster.GetIdentity().ClusterID; {
 		case id == inForce.ClusterID:
 			source = cluster
-		case id == claim.ClusterID && target == nil || cluster.HasMajority(isRecoveringFrom(claim)):
+		case id == claim.ClusterID:
 			target = cluster
+		case cluster.HasMajority(isRecoveringFrom(claim)):
+			replacement = cluster
 		}
+	}
+	// An order outlasts its command, so the target may have returned since.
+	if replacement != nil && (target == nil || !target.IsReachable()) {
+		target = replacement
 	}
 	return source, target
 }

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -114,6 +115,57 @@ func TestFirstReplacementOfLostTargetVetoesSecond(t *testing.T) {
 		network.runUntilReady(first)
 	}
 	requireStaysFenced(t, second)
+}
+
+func TestOneOfTwoRecoveriesResumes(t *testing.T) {
+	for _, lostCount := range []int{1, 3} {
+		for _, isSimultaneous := range []bool{false, true} {
+			network, first := startLiveNetwork(t, lostCount)
+			first.restart()
+			if isSimultaneous {
+				network.halt()
+			}
+			var spares []*signertest.Cluster
+			for _, name := range []string{"third", "fourth"} {
+				spare := network.addConnectedTarget(name, 3, first)
+				spare.OrderTakeOver(first.cluster)
+				network.followStatus(spare, "no replica of cluster cluster0")
+				network.run(5 * time.Second)
+				spares = append(spares, spare)
+			}
+			network.resume()
+			network.run(20 * time.Second)
+			canSign := func(spare *signertest.Cluster) bool {
+				return slices.ContainsFunc(spare.GetStatuses(first.key),
+					func(status *protocol.KeyStatus) bool { return status.Fence == nil })
+			}
+			require.NotEqual(t, canSign(spares[0]), canSign(spares[1]), "%d lost, %v", lostCount, isSimultaneous)
+		}
+	}
+}
+
+func TestReplacementOfTargetVetoesRecoveryToSource(t *testing.T) {
+	network, first, target := loseTarget(t, 0)
+	spare := network.addConnectedTarget("spare", 3, first)
+	spare.OrderTakeOver(target)
+	network.followStatus(spare, "no replica of cluster target")
+	first.restart(spare.Replicas...)
+	network.runUntilReady(first)
+	second := network.addNode(first.cluster, first.cluster.Replicas...)
+	first.cluster.OrderTakeOver(target)
+	network.followStatus(first.cluster, "no replica of cluster target")
+	requireStaysFenced(t, second)
+}
+
+func TestTargetThatReturnsIsPreferredToAbandonedRecovery(t *testing.T) {
+	network, _, next := startBlockedHandover(t)
+	attester := network.nodes[1]
+	spare := network.addConnectedTarget("spare", 1, attester)
+	attester.restart(next.Replicas...)
+	spare.OrderTakeOver(next)
+	attester.connect(spare.Replicas...)
+	attester.connect(attester.cluster.Replicas...)
+	network.runUntil(func() bool { return next.GetStatuses(attester.key)[0].Fence == nil })
 }
 
 func TestRecoveryToSourceEndsBlockingMigration(t *testing.T) {

@@ -57,7 +57,8 @@ func describeProgress(view *protocol.View, tallies ...proof.Tally) string {
 		absent := listAbsent(tally)
 		missingPower, suffices := computeMissingPower(tally, absent)
 		if !suffices {
-			return attested + "; no return of other validators can make up for that much restored power"
+			return attested + "; no return of other validators can make up for that much restored power" +
+				describeRestored(tally)
 		}
 		var names []string
 		for _, member := range absent[:min(len(absent), maxNamedValidators)] {
@@ -70,10 +71,24 @@ func describeProgress(view *protocol.View, tallies ...proof.Tally) string {
 		if len(absent) > maxNamedValidators {
 			names = append(names, fmt.Sprintf("%d more", len(absent)-maxNamedValidators))
 		}
-		return fmt.Sprintf("%s; %s more must return, from validators %s",
-			attested, format(missingPower), strings.Join(names, ", "))
+		return fmt.Sprintf("%s; %s more must return, from validators %s%s",
+			attested, format(missingPower), strings.Join(names, ", "), describeRestored(tally))
 	}
 	return "attestations suffice once the absent validators have had the grace period to answer"
+}
+
+// describeRestored names the heaviest restored attesters, whose operators may be able to repair them.
+func describeRestored(tally proof.Tally) string {
+	var names []string
+	for _, member := range tally {
+		if member.State == protocol.StateRestored && len(names) < maxNamedValidators/2 {
+			names = append(names, member.Address.String())
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "; the restored include " + strings.Join(names, ", ")
 }
 
 // listAbsent returns the members that have not attested, heaviest first. Those of the operator with the most
