@@ -22,7 +22,7 @@ blocks, and each cause took 2 to 6 MB, or its time, from a link of 490 kB/s.
 | A node that fell behind without two late blocks reported no congestion, so peers queued 4 MB of transactions for its turn as a proposer | A backlog of chunks while peers are ahead is congestion. Queued transactions expire after 4 s | |
 | Catch-up sent every request to a near peer that had lost power, and was not disconnected yet | The age of an unanswered request counts as latency | 11 to 24 s; none of 12 failed |
 
-Learning the lag from the heights of discarded chunks gave no gain, since they had been queued by then.
+The final code passed six runs of six, with longest gaps of 11 to 20 s. Learning the lag from the heights of discarded chunks gave no gain, since they had been queued by then.
 
 **Tests.** `TestRequestNoChunksOfBlockThatCatchUpFetches`, the five of `gossip/flowcontrol_test.go`, `TestExpireLargeMessageWhollyOrNotAtAll`,
 `TestAskOtherPeerWhileNearestLeavesRequestUnanswered`.

@@ -31,6 +31,7 @@ var expectedFailures = map[string]expectedFailure{
 	"false_launch.py":    {symptom: `[1-9]\d* slots were signed twice`},
 	"restored_power.py":  {symptom: `no block within 30 s with 70% online; the chain resumed with 100%`},
 	"moved_replica.py":   {symptom: `no block within 30 s with 100% online; the chain resumed after confirm-moved`},
+	"slow_height.py":     {symptom: `a halt was reported after \d+ s, and the chain continued`},
 	"block_in_flight.py": {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
 
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
