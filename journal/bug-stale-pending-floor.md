@@ -11,3 +11,6 @@ after the upgrade it waited for `signer resume`.
 no first lease. Any other pending floor stays.
 
 **Test:** `test/stock` `TestMockChain`: `UpgradeEndsOnlyStalePendingFloor`. The original case passes.
+
+A model that checked the fix found that ending the floor, or dropping a stale export, made commands fail for the rest of a rolling
+upgrade: 2c8fdea is sent no such change. Both now wait while a peer runs that release.

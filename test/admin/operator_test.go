@@ -94,10 +94,6 @@ func (r *repairTimer) addStatus(status admin.Status) {
 	} else {
 		r.elapsed += time.Since(r.lastTime)
 	}
-	if !isElecting && r.electionBlockCount > 0 {
-		r.logf("the election has ended after %d blocks", r.electionBlockCount)
-		r.electionBlockCount = 0
-	}
 	r.lastTime, r.lastHeight = time.Now(), height
 }
 

@@ -86,8 +86,10 @@ func TestElectionWaitsForUpgradeOfReplicaWithNode(t *testing.T) {
 		n.followChain(20, cluster)
 		require.Equal(t, awaitsUpgrade, len(n.signed) == 0)
 		require.Equal(t, awaitsUpgrade, strings.Contains(n.getStatus(cluster).Fence.Remedy, "upgraded"))
+		require.True(t, n.getStatus(cluster).Lease.HasEarlierRelease)
 		n.IsHeld = nil
 		require.Less(t, n.followChain(maxClaimLength, cluster), maxClaimLength)
+		require.False(t, n.getStatus(cluster).Lease.HasEarlierRelease)
 	}
 }
 

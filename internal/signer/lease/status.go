@@ -8,6 +8,8 @@ type Status struct {
 	Held  Range `json:"held,omitzero"`
 	// IsEpochDurable means that a majority is in Epoch, and has stored its number.
 	IsEpochDurable bool `json:"epoch_durable,omitempty"`
+	// HasEarlierRelease means that a live peer runs release 2c8fdea.
+	HasEarlierRelease bool `json:"earlier_release,omitempty"`
 	// IsCurrent means that the key may sign the chain's next height.
 	IsCurrent bool `json:"current"`
 	Stop      Stop `json:"stop,omitzero"`
@@ -39,6 +41,7 @@ func (h *Holder) GetStatus() Status {
 	status := Status{
 		Epoch: h.charter.Epoch, Held: h.terms.Held, Stop: h.terms.Stop, View: h.getView(),
 		FirstLeaseEnd: h.terms.FirstLeaseEnd, IsEpochDurable: h.isEpochDurable(),
+		HasEarlierRelease: h.countReplicas(func(message Message) bool { return !message.KnowsElections }) > 0,
 	}
 	height := status.View.Height + 1
 	if !status.View.IsKnown {

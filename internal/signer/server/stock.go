@@ -67,12 +67,8 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 		if !floor.IsPending || !isWatched[id] {
 			continue
 		}
-		switch status := b.GetKeyStatus(id); {
-		case status == nil:
-		case status.Lease.FirstLeaseEnd > 0:
+		if status := b.GetKeyStatus(id); status != nil && status.Lease.FirstLeaseEnd > 0 {
 			change.ClaimFloors[id] = lease.NewClaimFloor(status.Lease.FirstLeaseEnd)
-		case hasStalePendingFloor(b.server.configured, id, status):
-			change.ClaimFloors[id] = lease.NewClaimFloor(status.HighWaterMark.Height + lease.Length)
 		}
 	}
 	if len(change.StockRoots)+len(change.ClaimFloors) == 0 {

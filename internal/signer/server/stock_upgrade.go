@@ -11,15 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-const staleExportInterval = 500 * time.Millisecond
-
-// hasStalePendingFloor reports whether the key has signed beside an RPC under a release that ignored floors, and no
-// longer has its first lease. That release let no key with an RPC use a lease without an end, so it has claimed one.
-func hasStalePendingFloor(configured *registry.Registry, id protocol.KeyID, status *protocol.KeyStatus) bool {
-	isUnbounded := status.Lease.IsCurrent && status.Lease.Held == lease.Range{}
-	return configured.Version < registry.FormatVersion && configured.FindWatchedKeys()[id] &&
-		status.HighWaterMark.Height > 0 && status.Lease.IsEpochDurable && !isUnbounded
-}
+const staleEntryInterval = 500 * time.Millisecond
 
 // hasStaleExport reports whether the key has returned since an export in a registry of version 1 or 2. Such an export
 // has no ID, and outlasted an import without a history. A log that is new or restored shows no return.
@@ -32,27 +24,41 @@ func (s *server) hasStaleExport(key registry.Key, status *protocol.KeyStatus) bo
 	return order > 0 || order == 0 && isLogOfEarlierRelease && status.HighWaterMark.Height > 0 && !status.HasLoggedLease
 }
 
-// dropStaleExports runs until the registry has no export of an earlier release, or ctx ends.
-func (s *server) dropStaleExports(ctx context.Context) error {
-	for hasExport := true; hasExport && platform.Sleep(ctx, staleExportInterval); {
-		hasExport = false
+// dropStaleEntries runs until the registry has no export or pending floor of an earlier release, or ctx ends.
+func (s *server) dropStaleEntries(ctx context.Context) error {
+	wasWatched := s.configured.FindWatchedKeys()
+	for hasEntry := true; hasEntry && platform.Sleep(ctx, staleEntryInterval); {
+		hasEntry = false
 		contents := s.home.GetRegistry()
 		change := contents.NewChange()
 		for id, key := range contents.Keys {
-			if key.Removed || key.Export == nil || key.Export.ID != 0 {
+			hasExport := key.Export != nil && key.Export.ID == 0
+			hasFloor := contents.ClaimFloors[id].IsPending && s.configured.Version < registry.FormatVersion && wasWatched[id]
+			if key.Removed || !hasExport && !hasFloor {
 				continue
 			}
-			hasExport = true
-			if status := (stockBackend{s}).GetKeyStatus(id); s.hasStaleExport(key, status) && status.Lease.IsEpochDurable {
+			hasEntry = true
+			// A replica on an earlier release cannot store the change, and commands would fail until its upgrade.
+			status := (stockBackend{s}).GetKeyStatus(id)
+			if status == nil || !status.Lease.IsEpochDurable || status.Lease.HasEarlierRelease {
+				continue
+			}
+			if hasExport && s.hasStaleExport(key, status) {
 				key.Revision, key.Export = key.Revision+1, nil
 				change.Keys[id] = key
 			}
+			// That release ignored floors, and let no key with an RPC use a lease without an end. So this one has claimed.
+			isUnbounded := status.Lease.IsCurrent && status.Lease.Held == lease.Range{}
+			if hasFloor && status.HighWaterMark.Height > 0 && !isUnbounded {
+				change.ClaimFloors[id] = lease.NewClaimFloor(
+					max(status.HighWaterMark.Height+lease.Length, status.Lease.FirstLeaseEnd))
+			}
 		}
-		if len(change.Keys) == 0 {
+		if len(change.Keys)+len(change.ClaimFloors) == 0 {
 			continue
 		}
 		if err := s.mergeUpdate(home.Update{Registry: change}); err != nil {
-			s.Logger.Error("cannot store the return of exported keys", "error", err)
+			s.Logger.Error("cannot drop the stale registry entries of an earlier release", "error", err)
 		}
 	}
 	return nil
