@@ -172,7 +172,8 @@ func (t Terms) allowsKind(votes []ElectionCommit, height int64, isNil bool) bool
 		// Some claims have the other kind, because a rotation of proposers can make a node late at every claim height.
 		return isNil != votes[0].IsNil
 	}
-	return isNil == votes[0].IsNil
+	// A precommit has the kind of the last vote, or the other kind at the last two heights before a gap.
+	return isNil == (votes[0].IsNil != (height-votes[0].Height >= Length))
 }
 
 // isIncumbent reports whether no other copy can have won an election by height.
