@@ -39,21 +39,6 @@ func TestProposalWaitsForTheFirstRecheck(t *testing.T) {
 	require.Equal(t, toBytes("slow"), proposer.Reap(1000))
 }
 
-func TestNewTransactionDoesNotOvertakeABacklog(t *testing.T) {
-	origin := newIdleMempool(t, &plainApplication{})
-	origin.admitTransactions(t.Context(), toBytes("old"), sourceClient, 0)
-	require.True(t, origin.markForwarded(toBytes("old")))
-	origin.Update(newState(1), nil)
-	origin.takeQueued()
-	origin.admitTransactions(t.Context(), toBytes("new"), sourceClient, 1)
-	queued, _ := origin.takeQueued()
-	require.Empty(t, queued)
-	require.False(t, origin.markForwarded(toBytes("new")), "the holder must not forward it")
-	origin.Update(newState(2), nil)
-	queued, _ = origin.takeQueued()
-	require.Equal(t, toBytes("old", "new"), queued)
-}
-
 func TestRefusedOrphansAreRetriedOldestFirst(t *testing.T) {
 	application := &sequenceApplication{}
 	holder := newIdleMempool(t, application)
@@ -109,8 +94,24 @@ func TestProposerThatKnowsSkippedBlocksTakesPendingTransactions(t *testing.T) {
 	p2ptest.Start(t, hosts...)
 	origin.admitTransactions(t.Context(), toBytes("committed", "pending"), sourceClient, 0)
 	proposer.Update(newState(1), toBytes("committed"))
-	origin.SkipTo(newState(1))
+	restored := newState(1)
+	restored.Rules = chain.RulesV3
+	origin.SkipTo(restored)
 	origin.adoptOrphans(t.Context())
 	waitForReap(t, proposer, "pending")
 	require.Empty(t, origin.Reap(1000))
+}
+
+func TestUncheckedTransactionsReachNoProposerOfAnEarlierRelease(t *testing.T) {
+	origin := newIdleMempool(t, &plainApplication{})
+	origin.admitTransactions(t.Context(), toBytes("possibly committed"), sourceClient, 0)
+	restored := newState(1)
+	restored.Rules = chain.RulesV2
+	origin.SkipTo(restored)
+	origin.options.GetUpcomingProposers = func(int) []chain.Address {
+		t.Error("the transaction is being sent to the proposers")
+		return nil
+	}
+	origin.adoptOrphans(t.Context())
+	waitForDrop(t, origin, "possibly committed")
 }

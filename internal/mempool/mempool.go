@@ -95,6 +95,7 @@ type Mempool struct {
 	skippedHeight       int64
 	height, maxBlockGas int64
 	maxBlockBytes       int
+	rules               chain.RulesVersion
 }
 
 // New registers the transaction channel with host, which must not be running yet.

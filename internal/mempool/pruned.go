@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +23,8 @@ const (
 	// One write has the blocks up to the one that reaches maxPrunedBatchKeys.
 	maxPrunedBatchKeys = 1 << 16
 	reopenInterval     = time.Second
-	// Blocks that are not about to be pruned are recorded, and progressFileName is written, every recordIntervalBlocks.
+	// Blocks that are not about to be pruned are recorded every recordIntervalBlocks.
 	recordIntervalBlocks = 256
-	progressFileName     = "height"
 )
 
 // prunedHashes is a database of an external application's committed transactions. It outlasts pruning, and spares a
@@ -100,25 +97,9 @@ func (m *Mempool) openPrunedHashes() (*leveldb.DB, error) {
 			return database, err
 		}
 	}
-	if err := os.RemoveAll(m.getProgressPath()); err != nil {
-		return nil, err
-	}
 	m.options.Logger.Error("the hashes of committed transactions are damaged; keeping intact files", "path", path)
 	// This drops a damaged table whole. A table that the library rebuilds instead makes it panic.
 	return leveldb.RecoverFile(path, &opt.Options{Strict: opt.DefaultStrict | opt.StrictRecovery})
-}
-
-// getProgressPath is outside the database, where an old copy over the directory would keep the newest write.
-func (m *Mempool) getProgressPath() string {
-	return filepath.Join(m.options.PrunedHashesPath, progressFileName)
-}
-
-// loadProgress returns zero for a missing or damaged file. It repeats one interval, since a copy of a running node may
-// have a newer file than database.
-func (m *Mempool) loadProgress() int64 {
-	content, _ := os.ReadFile(m.getProgressPath())
-	record, _ := cutRecord(content)
-	return max(0, record.GetHeight()-recordIntervalBlocks)
 }
 
 func (m *Mempool) recordReleasedBlocks(ctx context.Context) error {
@@ -126,10 +107,13 @@ func (m *Mempool) recordReleasedBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.pruned.recordedHeight.Store(m.loadProgress())
+	// A restored or truncated database opens without an error, so the retained blocks are recorded again.
+	m.pruned.recordedHeight.Store(0)
 	m.pruned.database.Store(database)
 	for err == nil && waitForSignal(ctx, m.pruned.signal) && !m.pruned.isDamaged.Load() {
+		startTime := time.Now()
 		err = m.recordBatch(ctx, database)
+		platform.Sleep(ctx, time.Since(startTime)) // This leaves the disk to the blocks for half of the time.
 	}
 	if leveldberrors.IsCorrupted(err) {
 		m.pruned.isDamaged.Store(true)
@@ -166,8 +150,5 @@ func (m *Mempool) recordBatch(ctx context.Context, database *leveldb.DB) error {
 		return err
 	}
 	m.pruned.recordedHeight.Store(height)
-	if height/recordIntervalBlocks == recordedHeight/recordIntervalBlocks {
-		return nil
-	}
-	return os.WriteFile(m.getProgressPath(), appendRecords(nil, height, [][]byte{nil}), 0o600)
+	return nil
 }

@@ -97,7 +97,7 @@ func TestSubmissionSearchesOnlyUnrecordedBlocks(t *testing.T) {
 	for height := 2; height <= lastHeight; height++ {
 		blocks.addBlock(height, fmt.Sprint(height))
 	}
-	mempool, stop := startPrunedHashes(t, directory, blocks)
+	mempool, _ := startPrunedHashes(t, directory, blocks)
 	mempool.mutex.Lock()
 	mempool.height = lastHeight
 	mempool.mutex.Unlock()
@@ -111,10 +111,27 @@ func TestSubmissionSearchesOnlyUnrecordedBlocks(t *testing.T) {
 	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("1"), lastHeight), ErrMissingBlocks)
 	blocks.addBlock(1, "1")
 	waitForRecording()
-	stop()
 
 	// A search of this block would now fail.
+	blocks.mutex.Lock()
 	blocks.blocks[0] = nil
-	mempool, _ = startPrunedHashes(t, directory, blocks)
+	blocks.mutex.Unlock()
 	require.Equal(t, 3, countKnownCommits(t, mempool, "1", "600", fmt.Sprint(lastHeight), "new"))
+}
+
+func TestLostJournalHidesNoRetainedTransaction(t *testing.T) {
+	const lastHeight = 3 * recordIntervalBlocks
+	directory, blocks := t.TempDir(), &testBlocks{}
+	for height := range lastHeight {
+		blocks.addBlock(height+1, fmt.Sprint(height+1))
+	}
+	mempool, stop := startPrunedHashes(t, directory, blocks)
+	isRecorded := func() bool { return mempool.ReleaseBlocks(lastHeight) == lastHeight }
+	require.Eventually(t, isRecorded, time.Minute, time.Millisecond)
+	stop()
+	journals, err := filepath.Glob(filepath.Join(directory, "*.log"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(journals[0]))
+	mempool, _ = startPrunedHashes(t, directory, blocks)
+	require.Equal(t, 1, countKnownCommits(t, mempool, "new", "1"))
 }

@@ -141,10 +141,9 @@ func (m *Mempool) markReplicated(transactions [][]byte, holder *holderConnection
 	}
 }
 
-// replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers. That of a
-// plain application could overtake transactions that have a backup.
+// replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers.
 func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
-	transactions, mustForward := m.listUnreplicated(), m.checker != nil
+	transactions, mustForward := m.listUnreplicated(), true
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
 		if err = m.replicateBatch(ctx, batch, mustForward); err != nil {
 			break

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
@@ -75,8 +76,12 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 			unchecked, checkedHeight = append(unchecked, candidate.transaction), min(checkedHeight, candidate.checkedHeight)
 		}
 	}
-	// A proposer takes them if its own filter covers the blocks that this node lacks.
-	if len(unchecked) > 0 {
+	// A proposer takes them if its own filter covers the blocks that this node lacks. Under earlier rules, it may run
+	// a release that does not check that.
+	m.mutex.Lock()
+	isEveryNodeUpgraded := m.rules >= chain.RulesV3
+	m.mutex.Unlock()
+	if len(unchecked) > 0 && isEveryNodeUpgraded {
 		m.sendToProposers(unchecked, checkedHeight+1, m.options.GetUpcomingProposers(targetProposerCount)...)
 	}
 	results := m.admitTransactions(ctx, transactions, sourceBackup, height)

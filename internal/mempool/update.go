@@ -50,7 +50,7 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	if !isCurrent {
 		missedBlocks = state.Height - m.height
 	}
-	m.height = state.Height
+	m.height, m.rules = state.Height, state.Rules
 	m.backups.removeCommitted(committed, m.isStillValid)
 	m.expireBackups(missedBlocks)
 	if m.backups.origins[orphanOrigin] != nil {
@@ -100,8 +100,6 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 		m.startRecheck()
 		// A proposer's CheckTx may refuse a transaction until it has seen all earlier ones.
 		forwardedHeight = m.height
-		// Sent at once, a new transaction could reach a proposer that lacks the older ones.
-		m.isBacklogged = m.local.count > 0
 	}
 	m.requeueForwardedUpTo(forwardedHeight, resendBytes)
 	m.requeueHigherFees(forwardedHeight)

@@ -14,7 +14,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
-const minCheckTimeout = 3 * time.Second
+const (
+	minCheckTimeout = 3 * time.Second
+	// checkGracePeriod lets a batch that has timed out return the results that it has.
+	checkGracePeriod = time.Second
+)
 
 var errCheckTimeout = jsonrpc.NewServerError("node is busy checking other transactions; retry or ask another node")
 
@@ -27,7 +31,7 @@ type queryParams struct {
 
 func (s *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.ResultABCIInfo, error) {
 	var response *abci.ResponseInfo
-	err := s.callApplication(call, s.querySlots, func() (err error) {
+	err := s.runQuery(call, func() (err error) {
 		response, err = s.backend.Application.Info(call, &abci.RequestInfo{
 			Version:      compatibleVersion,
 			BlockVersion: cmtversion.BlockProtocol,
@@ -49,7 +53,7 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 		}
 	}
 	var response *abci.ResponseQuery
-	err := s.callApplication(call, s.querySlots, func() (err error) {
+	err := s.runQuery(call, func() (err error) {
 		response, err = s.backend.Application.Query(call, &abci.RequestQuery{
 			Path: params.Path, Data: params.Data, Height: int64(params.Height), Prove: params.Prove,
 		})
@@ -88,24 +92,50 @@ func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) 
 }
 
 // runCheck ends an external application's check, which waits for the recheck of the whole pool, at the commit timeout.
+// A CheckTx cannot be canceled, so after an error check may still be running.
 func (s *Server) runCheck(call *jsonrpc.Call, check func(context.Context)) error {
-	return s.callApplication(call, s.checkSlots, func() error {
-		ctx, cancel := context.WithTimeout(call, max(minCheckTimeout, s.getCommitTimeout()))
-		defer cancel()
-		check(ctx)
+	if s.blocks.interpreter != nil {
+		check(call)
 		return nil
+	}
+	if err := acquireSlot(s.checkSlots); err != nil {
+		return err
+	}
+	timeout, done := max(minCheckTimeout, s.getCommitTimeout()), make(chan struct{})
+	ctx, cancel := context.WithTimeout(call, timeout)
+	defer cancel()
+	go func() {
+		check(ctx)
+		<-s.checkSlots
+		close(done)
+	}()
+	return call.WaitInOrder(func() error {
+		select {
+		case <-done:
+			return nil
+		case <-time.After(timeout + checkGracePeriod):
+			return jsonrpc.NewServerError("the application has not answered for %v; a submitted transaction may still "+
+				"commit", timeout)
+		}
 	})
 }
 
-// callApplication holds one of slots, instead of a worker, while an external application answers.
-func (s *Server) callApplication(call *jsonrpc.Call, slots chan struct{}, request func() error) error {
+// runQuery holds no worker while an external application answers.
+func (s *Server) runQuery(call *jsonrpc.Call, query func() error) error {
 	if s.blocks.interpreter != nil {
-		return request()
+		return query()
 	}
+	if err := acquireSlot(s.querySlots); err != nil {
+		return err
+	}
+	defer func() { <-s.querySlots }()
+	return call.WaitInOrder(query)
+}
+
+func acquireSlot(slots chan<- struct{}) error {
 	select {
 	case slots <- struct{}{}:
-		defer func() { <-slots }()
-		return call.WaitInOrder(request)
+		return nil
 	default:
 		return jsonrpc.NewServerError("server is overloaded: %d such requests wait for the application", cap(slots))
 	}

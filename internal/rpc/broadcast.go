@@ -110,6 +110,8 @@ func (s *Server) submitTransaction(
 	}
 	found, err = s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
 	switch {
+	case errors.Is(result.Err, mempool.ErrDuplicate) && found.view == nil && s.readProgress().MayLackBlock:
+		err = nil // As for its first submission, only the pool matters.
 	case err != nil || found.view != nil:
 	case isNonceUsed && found.firstHeight > 1:
 		err = fmt.Errorf("the outcome of transaction %X is unknown: %s", transaction.Hash(), describePrunedNonce(found))

@@ -90,3 +90,23 @@ func TestNonceUsedInGenesisIsNoFailure(t *testing.T) {
 	_, err = client.New(node.url).Commit(t.Context(), entry)
 	require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
 }
+
+func TestPausedApplicationDelaysNoCheckPastItsTimeout(t *testing.T) {
+	node := startTestNode(t, 1, func(config *Config) { config.CommitTimeoutMs = 1 })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	node.server.backend.Mempool = observedMempool{node.mempool, func() { <-ctx.Done() }}
+	node.server.blocks.interpreter = nil
+	_, err := node.comet.BroadcastTxCommit(ctx, []byte("a"))
+	require.ErrorContains(t, err, "-32000")
+}
+
+func TestPendingTransactionCanBeResentWhileANodeMayLackABlock(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.editStatus(func(status *Status) { status.IsHalted, status.MayLackBlock = true, true })
+	transfer := node.signTransfers(1)[0]
+	for range 2 {
+		_, err := client.New(node.url).Broadcast(t.Context(), transfer)
+		require.NoError(t, err)
+	}
+}

@@ -1,9 +1,12 @@
 package ecosystem_test
 
 import (
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
+	cmthttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/assert"
@@ -24,6 +27,17 @@ func (n *testNetwork) receiveEvent(t *testing.T, events <-chan coretypes.ResultE
 		require.FailNow(t, "no event arrived")
 		return nil
 	}
+}
+
+// mayHaveSeenPolka reports whether a running node has prevotes of three of the four validators, or has left round 0.
+func (n *testNetwork) mayHaveSeenPolka(t *testing.T) bool {
+	pattern := regexp.MustCompile(`"prevotes_bit_array":"BA\{4:(_?x){3}|"height/round/step":"\d+/[1-9]`)
+	return slices.ContainsFunc(n.urls, func(url string) bool {
+		node, err := cmthttp.New(url, "/websocket")
+		require.NoError(t, err)
+		state, err := node.ConsensusState(n.ctx)
+		return err == nil && pattern.Match(state.RoundState)
+	})
 }
 
 func TestGoClientFollowsChainThroughHalt(t *testing.T) {
@@ -93,6 +107,7 @@ func TestGoClientFollowsChainThroughHalt(t *testing.T) {
 	latest, err := comet.Block(ctx, nil)
 	if err != nil { // The validators were killed between a polka and their precommits.
 		require.ErrorContains(t, err, "other nodes may have committed the next block")
+		require.True(t, network.mayHaveSeenPolka(t), "no validator can have precommitted the next block")
 		latest, err = comet.Block(ctx, &liveness.Height)
 	}
 	require.NoError(t, err)

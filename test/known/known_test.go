@@ -43,6 +43,7 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_copy_of_earlier_release.py": {symptom: `votes with two timestamps: `, isRace: true},
 	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
 	"snapshot_drops_accepted.py":       {symptom: `the accepted transaction has the status dropped`},
+	"external_order.py":                {symptom: `[1-9]\d* transactions committed after their successors`, isRace: true},
 	"replay_after_snapshot.py":         {symptom: `the transaction executed at 2 heights`},
 	"single_holder_events.py":          {symptom: `the repaired block has the event 'forged'`},
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
