@@ -121,7 +121,7 @@ func (e *earlyRequester) provePassedHalt() {
 		return
 	}
 	// No proof is missing until the replicas have verified the claims.
-	missing := findMissingProofs(e.Context, view.State)
+	missing := findMissingProofs(e.Context, view.State, func(*base.Endpoint) bool { return false })
 	if len(missing) == 0 {
 		return
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -8,6 +9,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
+
+// peerProofTimeout is how long a replica waits in a halt for two peers that seem able to sign. The disk of one
+// may hang.
+const peerProofTimeout = 5 * time.Second
 
 // requester asks for attestations while a replica lacks a proof.
 type requester struct {
@@ -18,6 +23,8 @@ type requester struct {
 	// evaluated has the inputs of the last evaluation, and isSatisfied says that it found every proof.
 	evaluated   evaluationInputs
 	isSatisfied bool
+	// peerProofDeadlines has the replicas that wait for a peer proof.
+	peerProofDeadlines map[*base.Endpoint]time.Duration
 }
 
 // evaluationInputs summarizes what the proofs depend on, besides the time.
@@ -48,7 +55,10 @@ func (m missingProofs) isAwaitingStorage() bool {
 func isSigning(status *protocol.KeyStatus) bool { return status.Fence == nil }
 
 // findMissingProofs returns an element for each cluster that lacks something at the height after state.
-func findMissingProofs(c *base.Context, state *chain.State) (found []missingProofs) {
+// isPeerProofOverdue is called for each replica that lacks only a peer proof.
+func findMissingProofs(
+	c *base.Context, state *chain.State, isPeerProofOverdue func(*base.Endpoint) bool,
+) (found []missingProofs) {
 	height, claims := state.Height+1, state.Claims.Get(c.PublicKey)
 	_, isValidator := state.Validators.IndexOf(c.Address)
 	_, isNextValidator := state.NextValidators.IndexOf(c.Address)
@@ -67,7 +77,8 @@ func findMissingProofs(c *base.Context, state *chain.State) (found []missingProo
 				hasSigners := cluster.HasMajority(base.IsMemberOf(sequence)) &&
 					(sequence != current || cluster.CountMatching(isSigning) > 0 && claims.GetInForce(height).IsBound())
 				group := status.GetGroup(sequence)
-				return !group.Member && group.Listed && !hasSigners && cluster.HasMajority(base.IsListedIn(sequence))
+				return !group.Member && group.Listed && cluster.HasMajority(base.IsListedIn(sequence)) &&
+					(!hasSigners || isPeerProofOverdue(endpoint))
 			}
 			if needsHaltProof(current) || needsHaltProof(next) {
 				missing.fenced = append(missing.fenced, endpoint)
@@ -95,7 +106,12 @@ func (r *requester) handleBundle(origin chain.Address, bundle *proofpb.Bundle) {
 }
 
 func (r *requester) advanceProofs(early *earlyRequester) {
-	missing := findMissingProofs(r.Context, r.View.State)
+	deadlines := map[*base.Endpoint]time.Duration{}
+	missing := findMissingProofs(r.Context, r.View.State, func(endpoint *base.Endpoint) bool {
+		deadlines[endpoint] = cmp.Or(r.peerProofDeadlines[endpoint], r.Now+peerProofTimeout)
+		return r.AwaitDeadline(deadlines[endpoint])
+	})
+	r.peerProofDeadlines = deadlines
 	r.isRequesting = len(missing) > 0
 	if !r.isRequesting {
 		return
