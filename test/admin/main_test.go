@@ -74,6 +74,7 @@ func runRecordingReplica(home string) error {
 	}
 	environment := platform.NewProduction()
 	environment.FS = errorfs.Wrap(environment.FS, errorfs.InjectorFunc(injectLogFault))
+	environment = injectSiteFaults(environment, home)
 	environment.Observer = signatureRecorder{file: file}
 	return server.Run(context.Background(), home, environment, server.Options{
 		ReadSecret: func() (keystore.Secret, error) { return keystore.ReadSecret(false) }, VMClockPath: vmClockFile,

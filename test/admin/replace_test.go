@@ -67,15 +67,19 @@ func TestRestartedNodeDialsReplacedAddresses(t *testing.T) {
 	d.waitForPrecommit()
 }
 
-func TestMovedReplicasResumeHaltedChain(t *testing.T) {
-	d := startDeployment(t, blockingPower)
-	d.waitForPrecommit()
-	d.stop("main/a", "main/b")
-	for _, name := range []string{"main/a", "main/b"} {
+func (d *deployment) moveReplicas(names ...string) {
+	d.stop(names...)
+	for _, name := range names {
 		d.processes[name].home += "-moved"
 		d.runf("mv %s %[1]s-moved", name)
 		d.start(name)
 	}
+}
+
+func TestMovedReplicasResumeHaltedChain(t *testing.T) {
+	d := startDeployment(t, blockingPower)
+	d.waitForPrecommit()
+	d.moveReplicas("main/a", "main/b")
 	screen := d.waitForStatus(`\$ haltsafe signer confirm-moved`)
 	d.Run(regexp.MustCompile(`\$ (haltsafe .*)`).FindStringSubmatch(screen)[1])
 	d.waitForPrecommit()
