@@ -19,7 +19,7 @@ func TestRandomCustody(t *testing.T) {
 				cluster: "main", isLost: map[string]bool{"main/b": true, "main/w": true},
 			}
 			run.isRecording = true
-			run.launchWithoutHistory([]int{minorPower, blockingPower}[seed%2*(1-seed/4%2)])
+			run.launchWithoutHistory([]int{minorPower, blockingPower}[seed%2])
 			defer run.requireNoDoubleSignature()
 			[]func(){run.growCluster, run.recoverToSavedCluster, run.growCluster, run.importAgain}[seed%4]()
 			for range *episodeCount {
