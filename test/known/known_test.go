@@ -28,6 +28,7 @@ type expectedFailure struct {
 var expectedFailures = map[string]expectedFailure{
 	"silent_rollback.py": {symptom: `[1-9]\d* conflicting signatures and \d+ forks`},
 	"stock_vote_lost.py": {symptom: `the prevote of height \d+ has two signatures`},
+	"target_restart.py":  {symptom: `the key missed heights \[\d`},
 	"false_launch.py":    {symptom: `[1-9]\d* slots were signed twice`},
 	"restored_power.py":  {symptom: `no block within 30 s with 70% online; the chain resumed with 100%`},
 	"moved_replica.py":   {symptom: `no block within 30 s with 100% online; the chain resumed after confirm-moved`},
