@@ -35,6 +35,7 @@ var expectedFailures = map[string]expectedFailure{
 	"slow_height.py":     {symptom: `a halt was reported after \d+ s, and the chain continued`},
 	"block_in_flight.py": {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
 
+	"many_certificates.py":             {symptom: `the peak memory is \d+ MiB`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"expired_root_after_pruning.py":    {symptom: `no signature within 30 s; .* a pin: True`, isRace: true},
 	"released_store_memory.py":         {symptom: `the peak memory is \d+ MiB`},

@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -57,6 +58,7 @@ func (h *Home) SignUpdate(update Update) Update {
 		version2Signature := author.SignDocument(protocol.EncodeJSON(update.Registry.ConvertToVersion2())).Signature
 		update.Signed = author.SignDocument(protocol.EncodeJSON(update.Registry))
 		update.Signed.Version2Signature = version2Signature
+		decodedRegistries.Add(sha256.Sum256(update.Signed.Content), update.Registry)
 	}
 	return update
 }

@@ -129,11 +129,16 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 		merged.Cluster = other.Cluster
 		changed = true
 	}
+	// Most exchanges add no certificate, and a copy of 100,000 takes tens of megabytes.
+	if hasLaterEntry(r.Credentials, other.Credentials, Credential.getRevision) {
+		changed = mergeEntries(merged.Credentials, r.Credentials, other.Credentials, Credential.getRevision)
+	} else {
+		merged.Credentials = r.Credentials
+	}
 	changes := []bool{
 		changed,
 		mergeEntries(merged.Keys, r.Keys, other.Keys, func(key Key) uint64 { return key.Revision }),
 		mergeEntries(merged.Attachments, r.Attachments, other.Attachments, func(a Attachment) uint64 { return a.Revision }),
-		mergeEntries(merged.Credentials, r.Credentials, other.Credentials, Credential.getRevision),
 		mergeEntries(merged.RevokedNames, r.RevokedNames, other.RevokedNames, func(bool) uint64 { return 0 }),
 		mergeTrustRoots(merged.TrustRoots, r.TrustRoots, other.TrustRoots),
 		mergeMarks(merged.Marks, r.Marks, other.Marks),
@@ -147,6 +152,15 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 func (r *Registry) Contains(other *Registry) bool {
 	_, changed := r.Merge(other)
 	return !changed
+}
+
+func hasLaterEntry[Index comparable, Entry any](own, other map[Index]Entry, getRevision func(Entry) uint64) bool {
+	for index, entry := range other {
+		if existing, found := own[index]; !found || compareVersions(entry, existing, getRevision) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func mergeEntries[Index comparable, Entry any](

@@ -115,15 +115,10 @@ func (s *server) mergeUpdate(update home.Update) error {
 	s.closeInvalidConnections()
 	err = errors.Join(err, s.applyRegistry())
 	cluster := s.home.GetRegistry().Cluster
-	encodedRegistries, encodedCluster := map[int][]byte{}, protocol.EncodeJSON(cluster)
-	for version := transport.Signing.MinVersion; version <= transport.Signing.MaxVersion; version++ {
-		encodedRegistries[version] = s.encodeRegistry(version)
-	}
+	s.sendRegistryToPeers()
+	encodedCluster := protocol.EncodeJSON(cluster)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, link := range slices.Concat(s.peers[:]...) {
-		link.connection.Send(transport.KindRegistry, encodedRegistries[link.connection.Version])
-	}
 	for connection := range s.connections {
 		if connection.Remote.Role == pki.RoleNode && cluster.Revision != previous.Revision {
 			connection.Send(transport.KindHello, encodedCluster)
@@ -132,24 +127,40 @@ func (s *server) mergeUpdate(update home.Update) error {
 	return err
 }
 
+// sendRegistryToPeers needs no mutex for a peer that connects meanwhile, since that gets the registry with its hello.
+func (s *server) sendRegistryToPeers() {
+	for index := range protocol.MaxReplicas {
+		s.mutex.Lock()
+		links := slices.Clone(s.peers[index])
+		s.mutex.Unlock()
+		encodings := map[int][]byte{}
+		for _, link := range links {
+			if encodings[link.connection.Version] == nil {
+				encodings[link.connection.Version] = s.encodeRegistry(link.connection)
+			}
+			link.connection.Send(transport.KindRegistry, encodings[link.connection.Version])
+		}
+	}
+}
+
 // encodeRegistry returns an update that holds no private key, and asks for the missing ones.
-func (s *server) encodeRegistry(protocolVersion int) []byte {
+func (s *server) encodeRegistry(peer *transport.Connection) []byte {
 	update, err := s.home.NewUpdate(nil)
 	if err != nil {
 		s.Logger.Error("cannot relay the administrator's registry", "error", err)
 	}
-	if slices.ContainsFunc(update.Registry.Cluster.Members, func(member registry.Member) bool { return member.Witness }) {
+	if !update.Registry.MayHoldKeys(peer.Remote) {
 		update = s.home.SignUpdate(update)
 	}
-	return encodeUpdate(update, protocolVersion)
+	return encodeUpdate(update, peer.Version)
 }
 
 // encodeUpdate uses the registry format that a peer with protocolVersion of transport.Signing accepts.
 func encodeUpdate(update home.Update, protocolVersion int) []byte {
 	if protocolVersion < transport.Signing.MaxVersion {
-		update = update.ConvertToVersion2()
+		return protocol.EncodeJSON(update.ConvertToVersion2())
 	}
-	return protocol.EncodeJSON(update)
+	return protocol.EncodeJSON(update.OmitSignedRegistry())
 }
 
 // updateQueue merges a peer's updates off the goroutine that reads its votes, because a merge waits for the disk.
