@@ -10,8 +10,8 @@ status deleted a signing key.
 **Fix:** Commands with guards never use stopped homes. The others stop doing so for good once the admin home has reached a replica that runs
 from another host or path, and say so when they do.
 
-An admin home that has never reached a replica cannot know of copies. So it uses stopped homes only if every address refuses the connection,
-or with `--offline`.
+An admin home that has never reached a replica cannot know of copies. So it uses stopped homes only if it can bind every address,
+or with `--offline`. Relying on a refused connection failed, because a firewall refuses too.
 
 **Tests:** `TestCommandsWithoutRouteLeaveLeftoverHomesAlone`, `TestStoppedHomesWithoutRouteNeedOfflineStatement`.
 

@@ -7,8 +7,10 @@ replica.
 
 **Cause:** The marker of the unfinished delivery was in the home that moved.
 
-**Fix:** The admin home keeps the serial and the output path. A repetition with that path only delivers, and says so.
+**Fix:** The admin home keeps the serial and the output path. A repetition with that path only delivers, says that nothing was revoked, and
+exits with 1.
 
 **Tests:** `TestRepeatedReplacementKeepsSuccessorThatHasMoved`.
 
-**Cost and alternatives:** If that successor is lost before any repetition, its replacement needs another `--output`, or two runs.
+**Cost and alternatives:** The first fix exited with 0. That was a false success when the successor had been stolen since, and no state
+tells the two apart. Replacing that successor needs another `--output`, or two runs.

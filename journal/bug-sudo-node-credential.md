@@ -7,7 +7,7 @@
 **Cause:** Only a replaced file kept its owner.
 
 **Fix:** An installed credential, and each new directory above it, get the owner of their parent directory. So do the files of
-`signer restore`.
+`signer restore`, `replace` and `grow --prepare`.
 
 **Tests:** `TestRootInstallsCredentialForOwnerOfNodeHome` and `TestRootCreatesDirectoriesForOwnerOfVolume`, which run only as root.
 

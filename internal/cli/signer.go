@@ -65,7 +65,7 @@ func setAdminAction(command *cobra.Command, action adminAction) {
 func setOfflineAction(command *cobra.Command, action adminAction) {
 	options := newSignerOptions(false)
 	command.Flags().BoolVar(&options.IsOffline, "offline", false,
-		"state that the homes beside the admin home have no copy, if their addresses are unreachable")
+		"state that the homes beside the admin home have no copy, if their addresses are not this machine's")
 	setHomeAction(command, adminHomeUsage, &options, action)
 }
 

@@ -71,7 +71,8 @@ func newSignerPassphraseCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		return "Changed the passphrase. Earlier backups still open with the old one.", target.ChangeSecret(secret)
+		return "Changed the passphrase. Earlier backups still open with the old one, and can fetch later keys\n" +
+			"until you run `haltsafe signer credential rotate` for this home.", target.ChangeSecret(secret)
 	})
 	addRequiredFlag(command, &newPassphrasePath, "new-passphrase-file", "file with the new passphrase")
 	return command

@@ -7,7 +7,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
-	"github.com/haltsafe/haltsafe/internal/signer/home"
 )
 
 func newSignerReplaceCommand() *cobra.Command {
@@ -25,11 +24,6 @@ func newSignerReplaceCommand() *cobra.Command {
 		spec.Name = arguments[0]
 		if err := cluster.ReplaceReplica(command.Context(), spec, output); err != nil {
 			return err
-		}
-		if home.CheckEmpty(output) == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Completed the earlier replacement, whose home has left %s and stays valid.\n"+
-				"Only if that home is lost or stolen, run this command again to revoke it and write another.\n", output)
-			return nil
 		}
 		fmt.Fprintf(
 			command.OutOrStdout(),

@@ -30,18 +30,18 @@ func isOwnedWithDirectory(file fs.FileInfo, directory string) bool {
 // WriteServiceFile is WriteFile for a file in a service's home. If root creates the file or directories above it, each
 // gets the owner of its parent directory.
 func WriteServiceFile(path string, content []byte, mode os.FileMode) error {
-	if err := createServiceDirectory(filepath.Dir(path)); err != nil {
+	if err := CreateServiceDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return publishFile(path, content, mode, true, os.Rename)
 }
 
-// createServiceDirectory applies SetDirectoryOwner to each directory of path that does not exist yet.
-func createServiceDirectory(path string) error {
+// CreateServiceDirectory applies SetDirectoryOwner to each directory of path that does not exist yet.
+func CreateServiceDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := createServiceDirectory(filepath.Dir(path)); err != nil {
+	if err := CreateServiceDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := durable.CreateDirectory(vfs.Default, path); err != nil {

@@ -77,6 +77,7 @@ func (n *node) publishView() {
 		return
 	}
 	n.height.CaughtUp, n.height.MayBeSlow = !n.isCatchingUp, !n.signing.isHaltReported
+	n.height.IsAtHaltHeight = n.isHaltHeight(n.height.State.Height)
 	n.signer.SetView(n.height.View)
 }
 

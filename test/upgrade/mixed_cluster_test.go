@@ -30,7 +30,7 @@ func startReleasedReplicas(t *testing.T, names ...string) *shell.Shell {
 func TestReleasedWitnessStoresChangesAfterNewCredential(t *testing.T) {
 	user := startReleasedReplicas(t, "a", "b", "w")
 	user.Run(issueNodeCredential)
-	user.Run("haltsafe signer credential revoke node --home main/admin")
+	revokeNameOnReleasedReplica(t, user, "node")
 	user.Run("for name in a admin; do haltsafe signer credential rotate $name --home main/admin; done")
 	user.Run("haltsafe signer status --home main/admin --wait 60s")
 }
@@ -57,4 +57,31 @@ func requireRevocationOnReleasedReplica(t *testing.T, user *shell.Shell) {
 	shell.WaitUntil(t, "replica b stores the revocation", func() bool {
 		return user.Run(`jq 'any(.credentials[]; .name == "node" and .revoked)' main/b/config/registry.json`) == "true"
 	})
+}
+
+// revokeNameOnReleasedReplica revokes the registered certificates. That release cannot refuse the others.
+func revokeNameOnReleasedReplica(t *testing.T, user *shell.Shell, name string) {
+	_, err := user.Try("haltsafe signer credential revoke --home main/admin " + name)
+	require.ErrorContains(t, err, "accepts any that another admin home has not registered")
+	user.Run(`haltsafe signer credential revoke --home main/admin \
+		$(jq -r '.credentials[] | select(.name == "` + name + `" and .revoked).serial' main/b/config/registry.json)`)
+}
+
+func TestCommandsKeepFormatOfReleasedReplicaHome(t *testing.T) {
+	user := startReleasedReplicas(t)
+	for _, name := range []string{"w", "a"} {
+		user.Start(name, "haltsafe signer start --home main/"+name)
+	}
+	user.Run("haltsafe signer credential rotate a --home main/admin")
+	const checkFormat = "jq -e '.version == 2' main/b/config/registry.json"
+	user.Run("haltsafe signer status --home main/b; " + checkFormat)
+	installRelease(t, user, secondRelease)
+	user.Start("b", "haltsafe signer start --home main/b")
+	shell.WaitUntil(t, "replica b runs", func() bool { return user.Run("grep 'signer started' logs/*-b || true") != "" })
+	installUpgrade(t, user)
+	for _, command := range []string{"set-operator jisoo", "credential revoke node --stop-signing"} {
+		_, err := user.Try("haltsafe signer " + command + " --home main/b")
+		require.ErrorContains(t, err, "use the admin home")
+		user.Run(checkFormat)
+	}
 }

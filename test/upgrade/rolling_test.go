@@ -22,7 +22,7 @@ func TestClusterIsAdministeredDuringRollingUpgrade(t *testing.T) {
 		haltsafe signer credential issue node-{w,a,b} --key hub --node-home '{name}' --home main/admin`)
 	installUpgrade(t, user)
 	for _, name := range names {
-		user.Run("haltsafe signer credential revoke --home main/admin node-" + name)
+		revokeNameOnReleasedReplica(t, user, "node-"+name)
 		require.Equal(t, "true", user.Run(`jq -s '[.[].credentials[] | select(.name == "node-`+name+`") | .revoked] ==
 			[true, true, true]' main/?/config/registry.json`))
 		kills[name]()

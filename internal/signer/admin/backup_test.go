@@ -135,6 +135,9 @@ func TestRootCreatesDirectoriesForOwnerOfVolume(t *testing.T) {
 	require.NoError(t, home.RestoreBackup(c.writeBackup("a"), volume, c.admin.options.ReadSecret))
 	c.generateKey("key")
 	require.NoError(t, c.issueCredential("node", "key").Install(filepath.Join(volume, "node")))
+	require.NoError(t, home.RestoreBackup(c.writeBackup("a"), filepath.Join(volume, "a"), c.admin.options.ReadSecret))
+	_, err := c.admin.createReplicaHome(c.admin.newChange(), ReplicaSpec{Name: "b"}, filepath.Join(volume, "b"))
+	require.NoError(t, err)
 	requireServiceOwner(t, volume)
 }
 

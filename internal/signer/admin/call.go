@@ -157,6 +157,8 @@ func (a *Admin) sendRequest(
 	a.protocolVersions.Store(endpoint.Name, connection.Version)
 	if connection.Version < transport.Administration.MaxVersion {
 		request, handleResponse = convertToVersion2(request, handleResponse)
+	} else if request.Update != nil {
+		request.Update = new(request.Update.OmitSignedRegistry())
 	}
 	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
 	hasResponse := false
@@ -231,6 +233,9 @@ func (a *Admin) callCurrentMembers(call func(index int) (control.Response, error
 
 func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection keySelection) (control.Response, error) {
 	var response control.Response
+	if err := a.checkHomeFormat(ctx); err != nil {
+		return response, err
+	}
 	err := a.exchangeUpdates(index, func(update home.Update) (received home.Update, err error) {
 		response, err = a.callReplica(ctx, index, control.Request{Update: &update, Status: true, StatusKeys: selection})
 		if err != nil {

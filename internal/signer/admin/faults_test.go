@@ -299,7 +299,9 @@ func (f *faultCase) repeatCommands(results []error, olderPath string) {
 	})
 	for index, err := range results {
 		if f.homePaths[index] = paths[0]; err != nil {
-			require.NoError(f.t, f.runCommand(index), "repetition after: %v", err)
+			if repetitionErr := f.runCommand(index); !errors.Is(repetitionErr, errAlreadyReplaced) {
+				require.NoError(f.t, repetitionErr, "repetition after: %v", err)
+			}
 		}
 	}
 	for _, command := range f.commands {

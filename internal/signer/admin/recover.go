@@ -16,7 +16,7 @@ import (
 func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOptions) ([]registry.Key, error) {
 	cluster := lost.GetRegistry().Cluster
 	if cluster.ID == target.GetRegistry().Cluster.ID {
-		return lost.findKeys(options.Keys)
+		return lost.findRetainedKeys(ctx, target, options.Keys)
 	}
 	areRemoved, err := lost.checkRemovedKeys(ctx, options)
 	if err == nil && !areRemoved {

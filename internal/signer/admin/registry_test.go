@@ -41,6 +41,7 @@ func newAdminWithKey(t *testing.T) (*Admin, registry.Key) {
 		{Name: "w", Address: "127.0.0.1:3", Witness: true},
 	}}, Options{Environment: environment, ReadSecret: func() (keystore.Secret, error) { return secret, nil }})
 	require.NoError(t, err)
+	admin.options.IsOffline = true
 	key, err := addKey(admin, "demo-1", 1)
 	require.NoError(t, err)
 	return admin, key

@@ -105,6 +105,20 @@ func (a *Admin) checkRemovedKeys(ctx context.Context, options MigrateOptions) (a
 	return removedCount > 0, nil
 }
 
+// findRetainedKeys is findKeys for keys that current, another home of the cluster, must still have.
+func (a *Admin) findRetainedKeys(ctx context.Context, current *Admin, names []string) ([]registry.Key, error) {
+	keys, err := a.findKeys(names)
+	reader := current.newReader()
+	reader.refreshView(ctx)
+	for _, key := range keys {
+		if reader.GetRegistry().Keys[key.ID()].Removed {
+			return nil, fmt.Errorf("cluster %q has removed key %q: name it and recover it to another cluster, "+
+				"or name only the other keys", a.GetRegistry().Cluster.Name, key.Name)
+		}
+	}
+	return keys, err
+}
+
 // mayHaveSigned counts revoked and detached nodes too, and the private key's entries for other chains, whose records
 // are unknown once they are removed. An empty record proves nothing, since it may be restored.
 func mayHaveSigned(contents *registry.Registry, key registry.Key) bool {

@@ -159,6 +159,8 @@ func TestStatementRecoversRemovedKey(t *testing.T) {
 			later := c.openHome(c.copyHome(DirectoryName))
 			require.NoError(t, getError(c.admin.RemoveKeys(t.Context(), []string{key.Name}, c.writeBackup(DirectoryName))))
 
+			_, err := PrepareRecovery(t.Context(), earlier, c.admin, MigrateOptions{})
+			require.ErrorContains(t, err, "recover it to another cluster")
 			require.ErrorContains(t, recoverKey(earlier, false), "--no-other-signer")
 			require.NoError(t, recoverKey(earlier, true))
 			require.NoError(t, getError(target.admin.home.GetPrivateKey(key.PublicKey)))

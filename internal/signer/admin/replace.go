@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
+
+// errAlreadyReplaced ends a repetition, which looks the same as the replacement of a stolen successor.
+var errAlreadyReplaced = errors.New("the earlier replacement with this --output is complete, so nothing was revoked " +
+	"or written: use its home, and run this command again only if that home is lost or stolen")
 
 // undeliveredReplacement is stored in the admin home while a running replica lacks a replacement. The successor's home
 // may have moved to its machine when the command is repeated.
@@ -27,7 +32,7 @@ func (a *Admin) getUndeliveredPath(replica string) string {
 
 // ReplaceReplica writes a new home for a lost replica to path, and revokes the old one's certificates. An empty
 // spec.Address keeps the address. The new home has no log, so it starts fenced. One running replica is enough.
-// A repetition after errPartialDelivery completes the delivery, and writes no home.
+// A repetition after errPartialDelivery completes the delivery, and returns errAlreadyReplaced.
 func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path string) error {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
@@ -50,7 +55,7 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 		if _, err := a.deliverRegistry(ctx, checkQuorum); err != nil {
 			return err
 		}
-		return os.Remove(a.getUndeliveredPath(spec.Name))
+		return cmp.Or(os.Remove(a.getUndeliveredPath(spec.Name)), errAlreadyReplaced)
 	}
 	next, err := a.planReplacement(spec, status)
 	if err != nil {

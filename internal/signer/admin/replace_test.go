@@ -44,7 +44,7 @@ func TestReplacementNamesReplicaThatLacksIt(t *testing.T) {
 	require.ErrorContains(t, c.admin.ReplaceReplica(t.Context(), ReplicaSpec{Name: "b"}, c.join("new-b")), "replica w")
 	c.startReplica("b", c.join("new-b"))
 	repair()
-	require.NoError(t, c.admin.ReplaceReplica(t.Context(), ReplicaSpec{Name: "b"}, c.join("new-b")))
+	require.ErrorIs(t, c.admin.ReplaceReplica(t.Context(), ReplicaSpec{Name: "b"}, c.join("new-b")), errAlreadyReplaced)
 	c.waitUntilReady()
 }
 
@@ -58,7 +58,7 @@ func TestRepeatedReplacementKeepsSuccessorThatHasMoved(t *testing.T) {
 	require.NoError(t, os.Rename(c.join("new-b"), c.join("moved-b")))
 	repair()
 	successor := c.openHome(c.join("moved-b")).home.GetCredential().Subject
-	require.NoError(t, replaceReplica())
+	require.ErrorIs(t, replaceReplica(), errAlreadyReplaced)
 	require.NoError(t, c.readRegistry("w").CheckCertificate(successor))
 
 	require.NoError(t, replaceReplica())

@@ -15,9 +15,17 @@ import (
 // RevokeCredentials revokes the certificate with each serial, or all certificates of each named node or observer,
 // and closes their connections. Without mayStopSigning it refuses to stop a key.
 func (a *Admin) RevokeCredentials(ctx context.Context, serialsOrNames []string, mayStopSigning bool) error {
+	revoke := a.applyCheckedRevocation
 	if mayStopSigning {
-		return a.forceRevocation(ctx, serialsOrNames)
+		revoke = a.forceRevocation
 	}
+	if err := revoke(ctx, serialsOrNames); err != nil {
+		return err
+	}
+	return a.checkRevokedNames(serialsOrNames)
+}
+
+func (a *Admin) applyCheckedRevocation(ctx context.Context, serialsOrNames []string) error {
 	return a.applyCheckedChange(ctx, func(current *registry.Registry, status Status, next *change) error {
 		if err := a.planRevocation(current, status, next, serialsOrNames); err != nil || current.Contains(next.Registry) {
 			return err
@@ -35,7 +43,11 @@ func (a *Admin) forceRevocation(ctx context.Context, serialsOrNames []string) er
 	if err := a.planRevocation(reader.GetRegistry(), status, next, serialsOrNames); err != nil {
 		return errors.Join(err, status.checkComplete())
 	}
-	if err := a.mergeChange(next); err != nil || reader.view.Load() != nil {
+	err := a.checkHomeFormat(ctx)
+	if err == nil {
+		err = a.mergeChange(next)
+	}
+	if err != nil || reader.view.Load() != nil {
 		contents, _ := reader.GetRegistry().Merge(next.Registry)
 		reader.view.Store(contents)
 		if all := reader.refreshView(ctx); err != nil {

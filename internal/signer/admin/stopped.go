@@ -62,7 +62,8 @@ func (a *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error
 	return stopped, nil
 }
 
-// hasRunningCopy reports whether the stopped homes are leftovers. Only a refused connection shows that no copy runs.
+// hasRunningCopy reports whether the stopped homes are leftovers. A firewall can refuse a connection too, so only an
+// unused address of this machine shows that no copy runs.
 func (a *Admin) hasRunningCopy(ctx context.Context) (bool, error) {
 	var errs []error
 	all := a.sendCommands(ctx, nil, noKeys)
@@ -70,7 +71,8 @@ func (a *Admin) hasRunningCopy(ctx context.Context) (bool, error) {
 		if all.isRunning(index) {
 			return true, nil
 		}
-		if !a.options.IsOffline && !errors.Is(reply.err, syscall.ECONNREFUSED) {
+		address := a.GetRegistry().Cluster.Members[index].Address
+		if !a.options.IsOffline && (!errors.Is(reply.err, syscall.ECONNREFUSED) || !a.canListen(address)) {
 			errs = append(errs, reply.err)
 		}
 	}
@@ -79,6 +81,11 @@ func (a *Admin) hasRunningCopy(ctx context.Context) (bool, error) {
 	}
 	return false, fmt.Errorf("copies of the stopped homes beside %s may be running, so nothing was changed: "+
 		"restore the route or, if no home has been copied, add --offline\n%w", a.home.Path, errors.Join(errs...))
+}
+
+func (a *Admin) canListen(address string) bool {
+	listener, err := a.options.Environment.Network.Listen(address)
+	return err == nil && listener.Close() == nil
 }
 
 func (r stoppedReplicas) unlock() {

@@ -23,7 +23,7 @@ func (h *Home) WriteAuthority(authority *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	return configfile.WriteFile(h.Join(authorityFile), ciphertext, 0o600)
+	return configfile.WriteServiceFile(h.Join(authorityFile), ciphertext, 0o600)
 }
 
 // OpenAuthority decrypts the certificate authority. This home's credential approves what it issues.

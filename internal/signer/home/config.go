@@ -45,7 +45,7 @@ func (h *Home) ReadConfig() (Config, error) {
 // WriteConfig replaces the replica's settings.
 func (h *Home) WriteConfig(config Config) error {
 	config.Version = configFormatVersion
-	return configfile.WriteTOML(h.Join(ConfigFile), config, 0o600)
+	return configfile.WriteServiceTOML(h.Join(ConfigFile), config, 0o600)
 }
 
 // CreateReplicaKey draws the key with which the replica signs custody claims. It is separate from
@@ -55,10 +55,11 @@ func (h *Home) CreateReplicaKey(entropy io.Reader) error {
 	if _, err := io.ReadFull(entropy, seed); err != nil {
 		return fmt.Errorf("draw replica key: %w", err)
 	}
-	return errors.Join(
-		configfile.WriteFile(h.Join(ReplicaKeyFile), []byte(base64.StdEncoding.EncodeToString(seed)+"\n"), 0o600),
-		configfile.WriteFile(h.Join(replicaPublicKeyFile), []byte(formatPublicKey(ed25519.NewKeyFromSeed(seed))+"\n"), 0o600),
-	)
+	writeLine := func(name, text string) error {
+		return configfile.WriteServiceFile(h.Join(name), []byte(text+"\n"), 0o600)
+	}
+	return errors.Join(writeLine(ReplicaKeyFile, base64.StdEncoding.EncodeToString(seed)),
+		writeLine(replicaPublicKeyFile, formatPublicKey(ed25519.NewKeyFromSeed(seed))))
 }
 
 func formatPublicKey(key ed25519.PrivateKey) string {

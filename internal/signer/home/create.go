@@ -45,6 +45,10 @@ func Create(
 		}
 		home.openKeyStore = func() (*keystore.Store, error) { return store, nil }
 	}
+	// WriteJSON keeps the owner of an existing file.
+	if err := configfile.WriteServiceFile(home.Join(RegistryFile), nil, 0o600); err != nil {
+		return nil, err
+	}
 	if err := configfile.WriteJSON(home.Join(RegistryFile), contents, 0o600); err != nil {
 		return nil, err
 	}
@@ -84,7 +88,7 @@ func beginHome(homePath string) error {
 	if err := CheckEmpty(homePath); err != nil {
 		return err
 	}
-	if err := durable.CreateDirectory(vfs.Default, filepath.Join(homePath, incompleteMarker)); err != nil {
+	if err := configfile.CreateServiceDirectory(filepath.Join(homePath, incompleteMarker)); err != nil {
 		return err
 	}
 	for _, name := range []string{path.Dir(RegistryFile), KeyDirectory, DataDirectory} {

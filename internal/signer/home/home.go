@@ -57,10 +57,11 @@ type SecretReader func() (keystore.Secret, error)
 type Home struct {
 	Path string
 
-	credential   atomic.Pointer[pki.Credential]
-	registry     atomic.Pointer[registry.Registry]
-	readSecret   SecretReader
-	openKeyStore func() (*keystore.Store, error)
+	credential       atomic.Pointer[pki.Credential]
+	registry         atomic.Pointer[registry.Registry]
+	readSecret       SecretReader
+	openKeyStore     func() (*keystore.Store, error)
+	hasEarlierFormat atomic.Bool
 	// privateKeys holds each keystore.PrivateKey that this process has read or written, by public key.
 	privateKeys sync.Map
 	// unreadableKeys holds the public keys that another process has stored under a later passphrase.
@@ -123,7 +124,7 @@ func (h *Home) GetCredential() *pki.Credential { return h.credential.Load() }
 
 // SetCredential durably replaces the home's TLS credential.
 func (h *Home) SetCredential(credential *pki.Credential) error {
-	if err := configfile.WriteFile(h.Join(CredentialFile), credential.EncodePEM(), 0o600); err != nil {
+	if err := configfile.WriteServiceFile(h.Join(CredentialFile), credential.EncodePEM(), 0o600); err != nil {
 		return err
 	}
 	h.credential.Store(credential)
@@ -153,8 +154,12 @@ func (h *Home) readRegistry() error {
 		return fmt.Errorf("%s: %w", h.Join(RegistryFile), err)
 	}
 	h.registry.Store(contents)
+	h.hasEarlierFormat.Store(contents.Version < registry.FormatVersion)
 	return nil
 }
+
+// HasEarlierFormat reports whether the registry file was that of the previous release when it was last read.
+func (h *Home) HasEarlierFormat() bool { return h.hasEarlierFormat.Load() }
 
 // decodedRegistries is keyed by the hash of their text. Every exchange reads the same few texts again.
 var decodedRegistries, _ = lru.New[[sha256.Size]byte, *registry.Registry](4) // It fails only for a size below 1.

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
@@ -69,7 +70,7 @@ func Create(directory string, secret Secret) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
+	if err := configfile.CreateServiceDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create key store: %w", err)
 	}
 	if err := os.Chmod(directory, 0o700); err != nil {

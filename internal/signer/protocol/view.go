@@ -24,4 +24,6 @@ type View struct {
 	CaughtUp bool
 	// MayBeSlow is set until the node itself reports a halt, which takes longer than the quiet period.
 	MayBeSlow bool
+	// IsAtHaltHeight means that the node has stopped on purpose, so a lack of votes is no sign of isolation.
+	IsAtHaltHeight bool
 }

@@ -76,3 +76,19 @@ tests:
           - {labels: '{alertname="NodeDown"}', value: 1}
           - {labels: '{alertname="SignerKeysHaveNoNode"}', value: 1}
           - {labels: '{alertname="SignerNodesDown"}', value: 1}
+
+  - name: only the node of a fenced replica sees new blocks
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", instance="a"}', values: 9+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one", instance="a"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="one", instance="a"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_chain_halted{key="one", instance="a"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_may_be_isolated{key="one", instance="a"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one", instance="b"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="one", instance="b"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_chain_halted{key="one", instance="b"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="SignerKeysIsolated"}', value: 1}]
