@@ -83,6 +83,8 @@ func formatNodeStatus(status *rpcclient.Status) string {
 		state = "halted, or this node may be isolated,"
 	case liveness.Halted:
 		state = "halted"
+	case liveness.Slow:
+		state = "slow"
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s is %s at height %d (round %d, last commit %.1f s ago)\n",

@@ -15,6 +15,7 @@ import (
 	cmtversion "github.com/cometbft/cometbft/version"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
@@ -88,7 +89,9 @@ func describeNode(chainID, id, address, moniker string) cmtp2p.DefaultNodeInfo {
 
 func (s *Server) describeLiveness(status Status) rpcclient.Liveness {
 	validators := status.State.Validators
+	isLate := status.SinceCommit > core.GetHaltTimeout(status.State.Params.BlockInterval())
 	liveness := rpcclient.Liveness{
+		Slow:               isLate && !status.IsHalted && !status.IsCatchingUp,
 		Halted:             status.IsHalted,
 		MayBeIsolated:      status.MayBeIsolated,
 		MayLackBlock:       status.MayLackBlock,

@@ -26,7 +26,12 @@ func (h *HaltDetector) observeCommit(now time.Duration) {
 	h.hasCommitted = true
 }
 
-func (h *HaltDetector) getTimeout() time.Duration { return haltIntervalCount*h.interval + haltMargin }
+// GetHaltTimeout returns the time without a commit after which a chain is no longer live.
+func GetHaltTimeout(blockInterval time.Duration) time.Duration {
+	return haltIntervalCount*blockInterval + haltMargin
+}
+
+func (h *HaltDetector) getTimeout() time.Duration { return GetHaltTimeout(h.interval) }
 
 func (h *HaltDetector) isHalted(now time.Duration) bool { return now-h.commitTime > h.getTimeout() }
 

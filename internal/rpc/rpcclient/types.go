@@ -44,6 +44,8 @@ type Status struct {
 // Liveness is one node's view of whether the chain can commit.
 type Liveness struct {
 	Halted bool `json:"halted"`
+	// Slow replaces Halted for some seconds, while a quorum works on an overdue block.
+	Slow bool `json:"slow"`
 	// MayBeIsolated qualifies Halted: the validators that this node cannot reach could be committing.
 	MayBeIsolated bool `json:"may_be_isolated"`
 	// MayLackBlock qualifies Halted: other nodes could have committed the block after Height, but no later one.
