@@ -36,7 +36,8 @@ func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.K
 		for _, spec := range specs {
 			key, exists := keysByName[spec.Name]
 			if exists && (spec != KeySpec{key.Name, key.ChainID, key.Stock} || !key.Generating) {
-				return fmt.Errorf("cluster %q already has a key %q", current.Cluster.Name, spec.Name)
+				return fmt.Errorf("cluster %q already has a key %q: if an interrupted run has drawn it, it is ready, and "+
+					"`haltsafe key list` shows it", current.Cluster.Name, spec.Name)
 			}
 			if exists {
 				next.resumedKeys = append(next.resumedKeys, key.ToProtocol())

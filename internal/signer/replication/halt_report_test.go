@@ -11,6 +11,7 @@ import (
 func TestShowHaltOnceAnyCurrentNodeReportsIt(t *testing.T) {
 	world, _, replica := startRestarted(t)
 	primary, standby := connectNode(replica), connectNode(replica)
+	advanceChain(world, world.Chain.GetHeight()+1) // connectNode has reported a halt.
 	for _, node := range []*testNode{primary, standby} {
 		node.sendReport(protocol.Report{Halted: true, MayBeSlow: true})
 	}
@@ -26,4 +27,16 @@ func TestShowHaltOnceAnyCurrentNodeReportsIt(t *testing.T) {
 	standby.sendReport(protocol.Report{})
 	require.False(t, getStatus(replica).ShowsHalt())
 	require.False(t, getStatus(replica).MayBeIsolated)
+}
+
+func TestShowHaltAfterEveryNodeHasRestarted(t *testing.T) {
+	world, _, replica := startRestarted(t)
+	node := connectNode(replica)
+	node.sendReport(protocol.Report{Halted: true})
+	node.sendReport(protocol.Report{})
+	require.True(t, getStatus(replica).ShowsHalt())
+
+	advanceChain(world, world.Chain.GetHeight()+1)
+	node.sendReport(protocol.Report{})
+	require.False(t, getStatus(replica).ShowsHalt())
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -34,6 +35,9 @@ type keyState struct {
 	nodes []*attachment
 	// relayedReport stands in for the nodes' reports until one of them sends its own.
 	relayedReport *protocol.Report
+	// haltHeight is that of the last confirmed halt that a node has reported, and reportTime the time of any last report.
+	haltHeight int64
+	reportTime time.Duration
 	// trustError says why the chain that a node of the key last showed does not follow from the trust root.
 	trustError error
 	// primaryHeight is the last height that a primary node has requested.

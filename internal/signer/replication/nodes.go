@@ -214,7 +214,10 @@ func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) e
 		return nil
 	}
 	if report := control.Report; report != nil {
-		node.report = report
+		node.report, key.reportTime = report, r.now
+		if report.Halted && !report.MayBeSlow && !report.MayBeIsolated {
+			key.haltHeight = report.Height
+		}
 		key.chain.reportedHeight = max(key.chain.reportedHeight, report.Height)
 		key.relayedReport = nil
 		r.announceStatus(key)

@@ -45,7 +45,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	}
 	status := r.buildKeyStatus(key)
 	status.Missed = slices.Clone(key.missed)
-	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt()
+	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
 	status.HasFinalMark, status.FormerGenesisHashes = key.HasFinalMark(false), r.listFormerGenesisHashes(key)
 	carried := key.chain.GetCarriedClaims()
 	status.PendingDigest = carried.Digest
@@ -108,8 +108,11 @@ func (k *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 	return highest, isHalted
 }
 
+// haltDetectionDelay bounds the time for which a node that has restarted in a halt reports none.
+const haltDetectionDelay = 15 * time.Second
+
 // describeHalt returns nil if no node has sent a report. One node suffices, unless the key has passed its height.
-func (k *keyState) describeHalt() (isHalted *bool, mayBeIsolated bool) {
+func (k *keyState) describeHalt(now time.Duration) (isHalted *bool, mayBeIsolated bool) {
 	_, isEveryNodeHalted := k.getReport()
 	var reportCount, haltedCount, isolatedCount int
 	for _, node := range k.nodes {
@@ -128,7 +131,8 @@ func (k *keyState) describeHalt() (isHalted *bool, mayBeIsolated bool) {
 	if reportCount == 0 {
 		return nil, false
 	}
-	return new(haltedCount > 0), haltedCount > 0 && isolatedCount == haltedCount
+	isStillHalted := k.haltHeight >= max(1, k.getShownHeight()) && now < k.reportTime+haltDetectionDelay
+	return new(haltedCount > 0 || isStillHalted), haltedCount > 0 && isolatedCount == haltedCount
 }
 
 func (k *keyState) isBlockedByPendingClaim() bool {
