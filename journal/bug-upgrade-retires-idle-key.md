@@ -7,7 +7,7 @@ never signed.
 
 **Cause:** That import left the export in the registry, and only a mark above the export counted as a return.
 
-**Fix:** At the first start of this release, an unrestored log at the export's mark counts too, if its retirement has
+**Fix:** An unrestored log at the export's mark counts too, if its retirement has
 ended and it names no machine. The registry drops the export once a majority agrees on a tag.
 
 **Test:** `test/stock` `TestMockChain`: `UpgradeKeepsIdleKeyThatHasReturned`, `UpgradeRetiresLogFromBeforeExport`.

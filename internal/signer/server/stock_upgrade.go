@@ -20,8 +20,8 @@ func (s *server) hasStaleExport(key registry.Key, status *protocol.KeyStatus) bo
 		return false
 	}
 	order := status.HighWaterMark.Compare(key.Export.History.HighWaterMark)
-	isLogOfEarlierRelease := s.configured.Version < registry.FormatVersion && s.restoreEvidence == ""
-	return order > 0 || order == 0 && isLogOfEarlierRelease && status.HighWaterMark.Height > 0 && !status.HasLoggedLease
+	return order > 0 ||
+		order == 0 && s.restoreEvidence == "" && status.HighWaterMark.Height > 0 && !status.HasLoggedLease
 }
 
 // dropStaleEntries runs until the registry has no export or pending floor of an earlier release, or ctx ends.
