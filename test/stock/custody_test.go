@@ -229,6 +229,7 @@ func relayPrecommitOfLostNode(n *network) {
 		precommit.Extension = make([]byte, extensionSize)
 	}
 	require.NoError(n.t, lost.SignVote(chainID, precommit))
+	require.NotNil(n.t, lost.requestVote(cmtproto.PrevoteType, 1, 1, blockX))
 	n.Run("mkdir node1/data/cs.wal; touch node1/data/cs.wal/wal")
 	n.startAttachedNode(n.nodes[0])
 	n.startNode(n.nodes[1])

@@ -149,7 +149,7 @@ func recoverLostCluster(n *network) {
 
 // Scripts that write another signer's files, each with the mark 42/1/prevote.
 const (
-	writeTmkmsFiles = `mkdir secrets state
+	writeTmkmsFiles = `mkdir -p secrets state
 		echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > secrets/consensus.key
 		echo '{"height": "42", "round": "1", "step": 1, "block_id": null}' > state/stock-1-consensus.json`
 	writeHorcruxFiles = `mkdir -p cosigner-{1,2}/state

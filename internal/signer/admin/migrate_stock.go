@@ -17,7 +17,15 @@ func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	if err := deliverStockKeys(ctx, source, target, keys); err != nil {
 		return err
 	}
-	return target.waitForStockKeys(ctx, keys, options)
+	if err := target.waitForStockKeys(ctx, keys, options); err != nil {
+		return err
+	}
+	// Until the third replica has its peer proof, the next migration could not pass the lease on.
+	target.waitForKeys(ctx, keys, func(statuses []*protocol.KeyStatus) bool {
+		isPartial := func(status *protocol.KeyStatus) bool { return status.LiveMembers < len(statuses) }
+		return !slices.ContainsFunc(statuses, isPartial)
+	})
+	return nil
 }
 
 func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {

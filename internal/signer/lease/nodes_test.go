@@ -53,6 +53,34 @@ func TestNodeLockSurvivesRestartsOfEachReplica(t *testing.T) {
 	require.Equal(t, otherBlock.Hash, n.signed[prevote][0].Block.Hash)
 }
 
+func TestReplicaThatMissedThePrecommitKeepsTheLock(t *testing.T) {
+	for _, hasSplitSlot := range []bool{true, false} {
+		n := newNetwork(t, largePower)
+		cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Round: 1, Step: chain.StepPrevote}
+		a, b := cluster.Replicas[0], cluster.Replicas[1]
+		n.Isolate(b)
+		n.nodeID = primaryID
+		require.Equal(t, bothSigned, n.voteAt(a, 4, polkaBlock))
+		n.nodeID = standbyID
+		if hasSplitSlot {
+			n.sendVote(b, chain.Position{Height: 4, Step: chain.StepPrecommit}, nilBlock)
+		} else {
+			n.InFlight = nil
+		}
+		n.IsHeld = nil
+		n.Settle()
+		n.sendVote(b, prevote, otherBlock)
+		n.Advance(2 * lease.NilTakeoverDelay)
+		if !hasSplitSlot {
+			require.Empty(t, n.signed[prevote])
+			prevote.Round++
+			n.sendVote(b, prevote, otherBlock)
+			n.Advance(2 * lease.NilTakeoverDelay)
+		}
+		require.Equal(t, polkaBlock.Hash, n.signed[prevote][0].Block.Hash, "hasSplitSlot=%t", hasSplitSlot)
+	}
+}
+
 func TestSplitSlotWithoutWitnessBlocksNoNode(t *testing.T) {
 	n := newNetwork(t, smallPower)
 	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Step: chain.StepPrevote}

@@ -101,7 +101,7 @@ func (l *link) relayPrecommits(ctx context.Context) {
 		}
 		position := chain.Position{Height: request.Vote.Height, Round: request.Vote.Round, Step: chain.StepPrecommit}
 		status := l.config.Backend.GetKeyStatus(l.attachment.Key.ID())
-		if status != nil && status.Lease.View.IsHalted && status.HighWaterMark == position &&
+		if status != nil && status.Lease.View.IsHalted && status.HighWaterMark.Compare(position) >= 0 &&
 			l.requester.isDecidingHeight(position.Height) {
 			l.relayVote(ctx, request)
 		}

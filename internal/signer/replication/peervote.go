@@ -62,6 +62,7 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 		}
 		return
 	}
+	key.notePeerLock(vote.Lock)
 	entry := key.FindEntry(vote.Position)
 	switch {
 	case vote.Query:
@@ -89,6 +90,10 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *protocol.PeerVote) {
 	if decision := key.CheckForwarded(&vote.AcceptRequest); !decision.IsAllowed() {
 		r.refuseVote(key, sender, vote, decision.Refusal)
+		return
+	}
+	if key.hasMissedLock(&vote.AcceptRequest) {
+		r.refuseVote(key, sender, vote, protocol.OutcomeLocked)
 		return
 	}
 	if !key.chain.hasCertificates(&vote.Needs) {

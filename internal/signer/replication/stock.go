@@ -55,25 +55,10 @@ func (r stockPolicy) admitRequest(request *request) bool {
 	case r.now < request.getTakeoverTime() && !decision.IsElectionVote:
 		r.deferRequest(request)
 	default:
-		request.Message = decision.Message
+		request.Message, request.ProofOfLockRound = decision.Message, request.getKnownLockRound()
 		return true
 	}
 	return false
-}
-
-// applyLock returns the message to sign. A node that may not ignore the key's lock gets a prevote for the locked block.
-// A refusal would halt a chain that needs the vote, and up to v0.38 a polka for nil unlocks the other nodes.
-func (q *request) applyLock() chain.Message {
-	message, lock := q.Message, q.key.GetProtectionState().Lock
-	if q.Step == chain.StepPrevote && lock.Height == q.Height && lock.Block.Hash != q.Block.Hash &&
-		!q.key.holder.MayIgnoreLock(q.StockNode, lock.Height, lock.Round, lock.Block.Hash) {
-		message.Block = lock.Block
-		if burn := q.key.GetProtectionState().FencedRounds; burn.LockUnknown && burn.Height == q.Height {
-			message.Block = chain.BlockID{}
-		}
-		message.Block.Time = q.Block.Time
-	}
-	return message
 }
 
 // handleClosedSlot keeps a stock node asking for a slot at the mark's height, which a resume can open again.
@@ -112,6 +97,9 @@ func (r stockPolicy) noteAccepted(key *keyState, entry *safety.Entry) {
 
 func (stockPolicy) noteSplit(key *keyState, own, other *protocol.AcceptRequest) {
 	key.holder.NoteSplit(own.StockNode, other.StockNode)
+	if other.Step == chain.StepPrecommit && !other.Block.IsNil() {
+		key.notePeerLock(protocol.Lock{Height: other.Height, Round: other.Round, Block: other.Block})
+	}
 }
 
 func (stockPolicy) noteRepeat(request *request, entry *safety.Entry) {

@@ -42,6 +42,8 @@ type stockKeyState struct {
 	retireToken uint64
 	// isChainIndependent is that of protocol.StockStatus.
 	isChainIndependent bool
+	// peerLock is the highest that a refusal or a split slot has shown.
+	peerLock protocol.Lock
 	// deferred holds the requests of the passive nodes.
 	deferred []*request
 }

@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// notePeerLock takes the lock of a precommit that this replica may have missed, or refused in a split slot.
+func (k *keyState) notePeerLock(lock protocol.Lock) {
+	if lock.IsAbove(k.peerLock) && lock.Height <= k.GetHighWaterMark().Height && lock.Block.Validate() == nil {
+		k.peerLock = lock
+	}
+}
+
+// getStockLock ignores the lock of a peer whose precommit has lost its slot.
+func (k *keyState) getStockLock() protocol.Lock {
+	lock, peerLock := k.GetProtectionState().Lock, k.peerLock
+	entry := k.FindEntry(chain.Position{Height: peerLock.Height, Round: peerLock.Round, Step: chain.StepPrecommit})
+	if peerLock.IsAbove(lock) && (entry == nil || !entry.IsIssued()) {
+		return peerLock
+	}
+	return lock
+}
+
+func (k *keyState) breaksLock(request *protocol.AcceptRequest, lock protocol.Lock) bool {
+	return request.Step == chain.StepPrevote && lock.Height == request.Height && lock.Round < request.Round &&
+		lock.Block.Hash != request.Block.Hash &&
+		!k.holder.MayIgnoreLock(request.StockNode, lock.Height, lock.Round, lock.Block.Hash)
+}
+
+// hasMissedLock reports whether a peer has accepted a stock node's prevote without knowing this replica's lock. Every
+// majority has a replica that knows it. A vote without a node is one that a resume or a peer proof has chosen.
+func (k *keyState) hasMissedLock(request *protocol.AcceptRequest) bool {
+	lock := k.GetProtectionState().Lock
+	return k.Stock && request.StockNode != 0 && request.ProofOfLockRound < lock.Round && k.breaksLock(request, lock)
+}
+
+// getKnownLockRound returns the ProofOfLockRound of a stock request: the round of the lock that applyLock has
+// considered, or -1.
+func (q *request) getKnownLockRound() int32 {
+	if lock := q.key.getStockLock(); q.Step == chain.StepPrevote && lock.Height == q.Height {
+		return lock.Round
+	}
+	return -1
+}
+
+// applyLock returns the message to sign. A node that may not ignore the key's lock gets a prevote for the locked block.
+// A refusal would halt a chain that needs the vote, and up to v0.38 a polka for nil unlocks the other nodes.
+func (q *request) applyLock() chain.Message {
+	message, lock := q.Message, q.key.getStockLock()
+	if q.key.breaksLock(&q.AcceptRequest, lock) {
+		message.Block = lock.Block
+		if burn := q.key.GetProtectionState().FencedRounds; burn.LockUnknown && burn.Height == q.Height {
+			message.Block = chain.BlockID{}
+		}
+		message.Block.Time = q.Block.Time
+	}
+	return message
+}
