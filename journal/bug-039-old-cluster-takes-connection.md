@@ -22,3 +22,5 @@ and `TestMockChain`'s `LostClusterStopsAfterLongAbsence`. The cost is a `signer 
 **No fix is possible** for old replicas that return without their logs, or whose nodes no longer have the new cluster's precommits. Their
 disks and inputs equal those of the only cluster after a restore or an outage, which must claim. They sign nothing twice
 (`test/known/stock_old_cluster.py`). The samples can also miss a cluster that signed for under a sixteenth of the absence that followed.
+
+That stop also held up a recovery back to the old cluster. A key's return from retirement now clears it (`TestKeyThatReturnsIsNoLongerStopped`).

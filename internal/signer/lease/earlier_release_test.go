@@ -97,8 +97,10 @@ func TestEarlierReleaseCannotStopKeyForElectionVote(t *testing.T) {
 	n := newNetwork(t, smallPower)
 	cluster := n.startImported("main")
 	n.followChain(20, cluster)
-	n.runEarlierRelease(1, lease.Stop{Height: n.getStatus(cluster).Lease.View.PresentHeight})
-	require.False(t, n.getStatus(cluster).Lease.Stop.IsActive())
+	stop := lease.Stop{Height: n.getStatus(cluster).Lease.View.PresentHeight}
+	n.followChain(maxClaimLength, cluster)
+	n.runEarlierRelease(1, stop)
+	require.Zero(t, n.followChain(3, cluster))
 	n.runEarlierRelease(1, lease.Stop{Height: n.height})
 	require.True(t, n.getStatus(cluster).Lease.Stop.IsActive())
 }

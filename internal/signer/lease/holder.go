@@ -87,8 +87,8 @@ type Holder struct {
 	terms    Terms
 	view     View
 	baseline baseline
-	// electionHeights are those of the election votes in the last observation.
-	electionHeights []int64
+	// electionVotes has the heights of the latest ones, also once the epoch has a lease.
+	electionVotes [3 * electionVoteCount]ElectionCommit
 	// advanceTime is the Observation.Time at which the view has reached its height.
 	advanceTime int64
 	// heldHeight is that of the last request, if it was held.
@@ -147,7 +147,7 @@ func (h *Holder) HandleMessage(index int, message Message) {
 		h.terms.Stop = h.terms.Stop.merge(Stop{height, height})
 	}
 	if height := terms.Stop.Height; terms.Stop.IsActive() && !h.terms.Stop.IsActive() &&
-		slices.Contains(h.electionHeights, height) {
+		slices.Contains(h.electionVotes[:], ElectionCommit{Height: height}) {
 		// A replica on release 2c8fdea has returned, and has read an election vote.
 		h.terms.Stop = h.terms.Stop.merge(Stop{height, height})
 	}

@@ -81,6 +81,23 @@ func TestReplicaThatMissedThePrecommitKeepsTheLock(t *testing.T) {
 	}
 }
 
+func TestLoserOfSplitSlotReturnsTheWinningVote(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Step: chain.StepPrevote}
+	n.Isolate(cluster.Replicas[1])
+	n.sendVote(cluster.Replicas[0], prevote, polkaBlock)
+	n.sendVote(cluster.Replicas[1], prevote, nilBlock)
+	n.Settle()
+	n.IsHeld = nil
+	for range 2 {
+		n.Advance(time.Second)
+		outcome := n.sendVote(cluster.Replicas[1], prevote, nilBlock)
+		n.Settle()
+		require.Equal(t, protocol.OutcomeSigned, *outcome)
+		cluster.Restart(1, nil, "")
+	}
+}
+
 func TestSplitSlotWithoutWitnessBlocksNoNode(t *testing.T) {
 	n := newNetwork(t, smallPower)
 	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Step: chain.StepPrevote}

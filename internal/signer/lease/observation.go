@@ -113,12 +113,11 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 		IsHalted:    observation.IsHalted, AreNodesBehind: observation.AreNodesBehind,
 	}
 	h.polka = observation.Polka
-	h.electionHeights = nil
 	for _, commit := range observation.Commits {
 		if precommit := commit.Precommits[key]; precommit.IsPresent {
 			h.view.PresentHeight = commit.Height
 			if precommit.IsElectionVote() {
-				h.electionHeights = append(h.electionHeights, commit.Height)
+				mergeCommits(h.electionVotes[:], []ElectionCommit{{Height: commit.Height}})
 			} else {
 				h.view.LeaseHeight = commit.Height
 			}

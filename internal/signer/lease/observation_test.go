@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 func TestOldTimestampWithTheTagGivesNoLease(t *testing.T) {
@@ -49,4 +51,17 @@ func TestRestoredClusterClaimsWithoutResume(t *testing.T) {
 		cluster = n.restartCluster(cluster, backup, restoreEvidence)
 		require.LessOrEqual(t, n.followChain(100, cluster), maxClaimLength, "restoreEvidence=%q", restoreEvidence)
 	}
+}
+
+func TestKeyThatReturnsIsNoLongerStopped(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	former := n.startGenerated(3)
+	n.followChain(100, n.startImported("recovered"))
+	n.followChain(1, former)
+	require.True(t, n.getStatus(former).Lease.Stop.IsActive())
+	for _, replica := range former.Replicas {
+		require.NoError(t, replica.RunCommand(protocol.Command{Key: testKey.ID(), Retire: &protocol.Retire{}}))
+	}
+	former.Initialize(protocol.Initialize{})
+	require.LessOrEqual(t, n.followChain(100, former), maxClaimLength)
 }

@@ -120,7 +120,12 @@ func (r *Replica) logVote(key *keyState, entry *safety.Entry, effects safety.Eff
 func (r *Replica) awaitRelease(entry *safety.Entry, request *request) {
 	key, slot := request.key, getSlot(entry)
 	if !entry.IsIssued() && r.isLost(key, entry) {
-		r.refuseLost(entry, request)
+		// A stock node cannot skip the slot, so it needs the vote that has won.
+		if key.Stock {
+			r.queryClosedSlot(request)
+		} else {
+			r.refuseLost(entry, request)
+		}
 		return
 	}
 	slot.waiters = addWaiter(slot.waiters, request)

@@ -64,10 +64,11 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 	}
 	key.notePeerLock(vote.Lock)
 	entry := key.FindEntry(vote.Position)
+	mayHaveLost := key.Stock && entry != nil && !entry.IsIssued() && entry.SignPayload != vote.SignPayload
 	switch {
 	case vote.Query:
 		r.answerQuery(peer, key, entry, vote)
-	case entry == nil && key.closedSlot.position == vote.Position && (vote.Durable || vote.Refusal != 0):
+	case (entry == nil || mayHaveLost) && key.closedSlot.position == vote.Position && (vote.Durable || vote.Refusal != 0):
 		r.handleQueryAnswer(key, sender, vote)
 	case vote.Refusal != 0:
 		if entry != nil && entry.SignPayload == vote.SignPayload {

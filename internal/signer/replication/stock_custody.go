@@ -55,6 +55,7 @@ func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initial
 	if key.isExported && r.process.IsListedIn(command.Members) {
 		return fmt.Errorf("key %v has been exported since the command began", key.PublicKey)
 	}
+	wasRetired := key.IsRetired(key.GetLatestGroup())
 	err := r.apply(key, safety.Initialized{Initialize: command})
 	if err != nil || !r.process.IsListedIn(command.Members) {
 		return err
@@ -67,6 +68,9 @@ func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initial
 	}
 	if transfer != nil {
 		r.refreshHolder(key).InheritLease(*transfer)
+	} else if wasRetired {
+		// The signer that has stopped the key is the one from which it returns.
+		return r.refreshHolder(key).ResumeKey(lease.Resume{})
 	}
 	return nil
 }

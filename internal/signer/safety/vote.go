@@ -114,6 +114,8 @@ func (k *KeyState) NoteQueryAnswer(sender Sender, vote *protocol.PeerVote) *Entr
 	if !isIssued && k.query.held[k.getThirdIndex(sender.Index)] != vote.SignPayload {
 		return nil
 	}
+	// A stock key may still have its own vote, which has lost the slot.
+	k.record.removeEntries(func(entry *Entry) bool { return entry.Position == vote.Position && !entry.isIssued })
 	return k.record.addIssued(vote.SignPayload)
 }
 
