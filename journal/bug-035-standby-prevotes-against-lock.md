@@ -21,3 +21,6 @@ waits until the locked block is proposed again. A node whose log is wiped within
 | Prevote nil instead | The first fix, and unsafe. Up to v0.38 a polka for nil unlocks the primary, which may then prevote another block |
 | Keep the nodes' locks only in one replica's memory | The first fix. After a restart the key could never follow a later polka |
 | Store the locking node with the lock | Rejected: after a migration, the same replica name and loopback address are another node |
+
+**Still open.** If the node stops before it has got such a prevote, and the key is then exported, no node has that vote
+(`test/known/stock_export_in_lock.py`). A key file cannot deliver it, and omitting it from the state file would allow a second.

@@ -10,6 +10,6 @@ block, and a chain on which the key had 40% forked.
 **Fix:** A replica learns the lock from a peer's rival vote or refusal. A forwarded prevote names the round of the lock
 that its sender has considered, and a peer with a later lock refuses it.
 
-**Test:** `signer/lease` `TestReplicaThatMissedThePrecommitKeepsTheLock`.
+**Test:** `signer/lease` `TestReplicaThatMissedThePrecommitKeepsTheLock`. `test/stock` `TestLoserOfSplitPrecommitKeepsTheLock`.
 
 **Cost:** A refused prevote leaves its slot without a vote on that replica, as a lost split does.

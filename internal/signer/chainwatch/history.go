@@ -52,11 +52,14 @@ func (c *client) searchPrecommits(
 	ctx context.Context, keys []chain.PublicKey, firstHeight, lastHeight int64,
 ) (earlierPrecommits, error) {
 	found := earlierPrecommits{}
-	for height := lastHeight; height >= firstHeight && len(keys) > 0; {
+	getStride := func(height int64) int64 { return 1 + (lastHeight-height)/searchStrideDivisor }
+	for height := lastHeight; height >= firstHeight && len(keys) > 0; height -= getStride(height) {
 		signed, err := c.getSignedHeader(ctx, height)
 		if err != nil {
-			_, err = c.getStatus(ctx)
-			return found, err
+			if status, err := c.getStatus(ctx); err != nil || height <= status.EarliestHeight {
+				return found, err
+			}
+			continue
 		}
 		keys = slices.DeleteFunc(keys, func(key chain.PublicKey) bool {
 			precommit := findPrecommit(signed.Commit, key)
@@ -65,7 +68,6 @@ func (c *client) searchPrecommits(
 			}
 			return isTagged(precommit)
 		})
-		height -= 1 + (lastHeight-height)/searchStrideDivisor
 	}
 	return found, nil
 }
