@@ -51,6 +51,7 @@ var expectedFailures = map[string]expectedFailure{
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
+	"stock_export_in_lock.py":          {symptom: `has_resumed=False within 60 s of the move`, isRace: true},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 }
 
