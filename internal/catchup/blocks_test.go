@@ -36,11 +36,19 @@ func TestSyncBlocksFromSeveralPeersWithoutSignatureChecks(t *testing.T) {
 	hosts, application := p2ptest.NewHosts(t, 4), &countingApplication{}
 	var last atomic.Pointer[execution.Committed]
 	node := network.StartNode(t, executiontest.Options{WrapApplication: application.wrap, OnCommit: last.Store})
-	syncer := startSyncer(t, newConfig(hosts[0], node))
+	syncer := New(newConfig(hosts[0], node))
 	for _, host := range hosts[1:] {
 		startSyncer(t, newConfig(host, source))
 	}
 	p2ptest.Start(t, hosts...)
+	// A peer is rightly passed over if its handshake was slow, or if its height arrives after the sync.
+	syncer.peers.getRoundTrip = func(p2p.ID) time.Duration { return 0 }
+	require.Eventually(t, func() bool { return syncer.peers.countPeers(isAnyPeer) == 3 }, p2ptest.Timeout,
+		time.Millisecond)
+	for _, host := range hosts[1:] {
+		syncer.SetPeerHeight(host.ID(), source.State().Height)
+	}
+	p2ptest.RunInBackground(t, syncer.Run)
 	waitForState(t, syncer, source, hosts[1:]...)
 	require.Eventually(t, func() bool { return !last.Load().CatchingUp }, p2ptest.Timeout, time.Millisecond)
 	// No header certifies the last block. A stall of maxLookaheadTimeout would add one more.
