@@ -43,3 +43,14 @@ func TestStatusWaitsForBusyReplicas(t *testing.T) {
 	}
 	require.True(t, c.admin.GetStatus(t.Context()).HasAnswer())
 }
+
+func TestStatusDoesNotCompareLateReplyWithEarlyOnes(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	credential, repair, results := c.issueCredential("node", "key"), c.hangDisk("a"), make(chan Status)
+	go func() { results <- c.admin.getStatusWithin(t.Context(), testTimeout) }()
+	time.Sleep(statusTimeout)
+	require.NoError(t, c.connectNode(t.Context(), credential, "b", "b"))
+	repair()
+	require.Len(t, (<-results).Replicas[1].Nodes, 1)
+}

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -73,7 +75,9 @@ func (a *Admin) GetStatus(ctx context.Context) Status {
 }
 
 func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Status {
+	var replyTimes [protocol.MaxReplicas]time.Time
 	all := a.callCurrentMembers(func(index int) (control.Response, error) {
+		defer func() { replyTimes[index] = time.Now() }()
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if a.view.Load() == nil {
@@ -84,6 +88,7 @@ func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Stat
 		}
 		return a.readReplica(ctx, index, allKeys)
 	})
+	a.refreshEarlyReplies(ctx, all, replyTimes)
 	status := newStatus(a.GetRegistry(), all)
 	for index, problem := range status.Problems {
 		if problem.Command != "" {
@@ -92,6 +97,30 @@ func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Stat
 		}
 	}
 	return status
+}
+
+// refreshEarlyReplies reads a status again if another is much later. Its marks would trail that one's heights.
+func (a *Admin) refreshEarlyReplies(ctx context.Context, all replies, replyTimes [protocol.MaxReplicas]time.Time) {
+	const maxReplySkew = 500 * time.Millisecond
+	var lastTime time.Time
+	for index, reply := range all {
+		if reply.status != nil && replyTimes[index].After(lastTime) {
+			lastTime = replyTimes[index]
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for index, reply := range all {
+		if reply.status != nil && lastTime.Sub(replyTimes[index]) > maxReplySkew {
+			calls.Go(func() {
+				if response, err := a.callReplica(ctx, index, control.Request{Status: true}); err == nil {
+					all[index].status = cmp.Or(response.Status, reply.status)
+				}
+			})
+		}
+	}
+	calls.Wait()
 }
 
 // WaitUntilReady polls until Status.ReplicasReady holds or ctx ends.
