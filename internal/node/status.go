@@ -59,6 +59,9 @@ func (n *node) getStatus() rpc.Status {
 	if status.IsHalted && status.Reachable != nil { // These are reported as not voting, and not as missing.
 		status.Reachable = status.Reachable.Clone()
 		status.Reachable.Merge(n.driver.ListNodesWithoutSigner(platform.ReadBootClock(), status.State.Validators))
+		if status.IsAtHaltHeight { // Stopped nodes cannot vote, so gossip does not count them.
+			status.Reachable.Merge(status.ReadySigners)
+		}
 	}
 	if progress := n.driver.GetConsensusStatus(); progress.Height == status.State.Height+1 {
 		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil

@@ -56,6 +56,9 @@ func TestChainStopsAtHaltHeightAndResumesWithoutIt(t *testing.T) {
 				return err == nil
 			})
 			require.Equal(t, haltHeight, height)
+			network.waitForStatus(t, url, func(status *rpcclient.Status) bool {
+				return status.Liveness.ReachablePower == status.Liveness.TotalPower*int64(len(urls))/4
+			})
 		}
 	}
 	requireStopped(network.urls[:3])
