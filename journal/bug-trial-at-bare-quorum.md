@@ -10,7 +10,8 @@
 block. A first version missed trials after an unjail, and in block 1, which has no votes. The script needed two more
 blocks, so that a commit shows the absence before the rotation. [The other order](limit-key-without-node.md) remains.
 
-**Test:** `TestTrialWaitsWhileItWouldEndTheQuorum`, `TestTrialAfterJailWaitsWhileItWouldEndTheQuorum`,
+**Test:** `TestTrialAfterJailCountsTrialsThatHaveJustBegun`,
+`TestTrialWaitsWhileItWouldEndTheQuorum`, `TestTrialAfterJailWaitsWhileItWouldEndTheQuorum`,
 `TestNoTrialStartsBeforeTheFirstCommit`.
 
 **Cost:** At a bare quorum a rotation waits.

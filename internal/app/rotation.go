@@ -1,7 +1,6 @@
 package app
 
 import (
-	"bytes"
 	"slices"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
@@ -104,11 +103,11 @@ func (s *state) isTrialExclusive(address Address) bool {
 
 // keepsQuorum reports whether the validators that are present in votes keep a quorum beside exclusiveCount more keys
 // that do not vote. If all are present, waiting would gain nothing.
-func (s *state) keepsQuorum(votes []abcitypes.VoteInfo, entrant Address, exclusiveCount int64) bool {
+func (s *state) keepsQuorum(votes []abcitypes.VoteInfo, exclusiveCount int64) bool {
 	var totalPower, absentPower int64
 	for index := range votes {
-		if bytes.Equal(votes[index].Validator.Address, entrant[:]) {
-			continue // Its new key replaces the one that was on trial.
+		if address, _, _ := s.getValidator(votes[index].Validator.Address); s.isTrialExclusive(address) {
+			continue // exclusiveCount has it, unless it leaves the set.
 		}
 		totalPower += votes[index].Validator.Power
 		if !isPresent(&votes[index]) {

@@ -64,12 +64,17 @@ func (s *state) planValidatorSet(votes []abcitypes.VoteInfo) []candidate {
 	totalPower := sumPower(candidates[:min(len(candidates), s.getMaxValidators())])
 	var memberCount, keyCount int
 	var exclusiveCount int64
+	for _, entry := range candidates {
+		if s.isTrialExclusive(entry.address) && s.isNextKeyOnTrial(entry.address) {
+			exclusiveCount++
+		}
+	}
 	for index := range candidates {
 		entry := &candidates[index]
 		isExclusive := s.isTrialExclusive(entry.address)
 		hasNewKey := entry.record.Power == 0 || isExclusive && !s.isNextKeyOnTrial(entry.address)
 		if entry.power == 0 || memberCount == s.getMaxValidators() || keyCount == chain.MaxActiveValidators ||
-			hasNewKey && isExclusive && !s.keepsQuorum(votes, entry.address, exclusiveCount+1) ||
+			hasNewKey && isExclusive && !s.keepsQuorum(votes, exclusiveCount+1) ||
 			hasNewKey && !s.chargeEntry(entry, totalPower) {
 			entry.power = 0
 			continue
@@ -77,7 +82,9 @@ func (s *state) planValidatorSet(votes []abcitypes.VoteInfo) []candidate {
 		memberCount, keyCount = memberCount+1, keyCount+1
 		if isExclusive {
 			entry.hasTrial, entry.power = true, trialPower
-			exclusiveCount++
+			if hasNewKey {
+				exclusiveCount++
+			}
 		} else if keyCount < chain.MaxActiveValidators && s.needsTrial(entry.address) {
 			entry.hasTrial, keyCount = true, keyCount+1
 		}
