@@ -1,12 +1,17 @@
 # A peer with a gap kept others from restoring a snapshot
 
-**Found by:** a model that wrote none of the code, testing the fixes of storage and staking.
+**Found by:** two models that wrote none of the code, testing the fixes of storage.
 
 **Symptom:** A new node with an external application ran `InitChain` and exited at every start. A node that had lost its
 application waited for a block that nobody had.
 
 **Cause:** A regression from keeping gaps: such a peer states a range from block 1, and the node believed it.
 
-**Fix:** Before it decides against a snapshot, the node fetches the block.
+**Fix:** Before it decides against a snapshot, the node fetches the block. A first version still waited for a peer's
+last block before its gap, which no header proves, so a repair's next block must be available too.
 
-**Test:** `TestRestoreSnapshotOfPeerWithGapFromBlockOne`.
+Open: an empty application still executes first blocks that lead into a gap, and is offered the snapshot afterwards. The
+node would have to check that the peers' ranges connect, and still use those blocks if no snapshot exists.
+
+**Test:** `TestRestoreSnapshotOfPeerWithGapFromBlockOne`, `TestRestoreSnapshotIfOnlyThePeersLastBlockIsMissing`.
+`test/known/sync_into_gap.py` shows the rest.

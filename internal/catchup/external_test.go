@@ -234,3 +234,22 @@ func TestNodeWithTrustedBlockNeverAssumesALaunch(t *testing.T) {
 	require.NoError(t, New(config).startChain(t.Context(), true))
 	require.NotNil(t, node.GetMismatch())
 }
+
+func TestRestoreSnapshotIfOnlyThePeersLastBlockIsMissing(t *testing.T) {
+	t.Parallel()
+	network := executiontest.NewNetwork(t, 0, 10)
+	source := network.StartNode(t, pruningOptions)
+	decisions := source.CommitTransferBlocks(t, 23, 1)
+	startWithGapAfter := func(height int, options executiontest.Options) *executiontest.Node {
+		node := network.StartNode(t, options)
+		for _, decision := range decisions[:height] {
+			require.NoError(t, node.ApplyBlock(t.Context(), decision))
+		}
+		t.Run("sync", func(t *testing.T) { syncNode(t, node, source) })
+		return node
+	}
+	peer := startWithGapAfter(4, executiontest.Options{CheckpointInterval: pruningOptions.CheckpointInterval})
+	options := executiontest.Options{FS: vfs.NewMem()}
+	require.NoError(t, errors.Join(startWithGapAfter(3, options).Close(), options.FS.RemoveAll("data/app")))
+	syncNode(t, network.StartNode(t, options), peer)
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -74,12 +75,13 @@ func (s *Syncer) checkPeerContact() bool {
 
 // canFetchBlock asks for the block, since the range that a peer states may have gaps. Each refusal corrects that range.
 func (s *Syncer) canFetchBlock(ctx context.Context, height int64) bool {
-	if s.fetchedHeight == height && time.Since(s.fetchedTime) < repairInterval {
+	if time.Since(s.fetchTimes[height]) < repairInterval {
 		return true
 	}
-	_, err := s.fetchBlock(ctx, hasBlock(height), height)
+	_, err := s.client.fetchFromAny(ctx, hasBlock(height),
+		&catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height})
 	if err == nil {
-		s.fetchedHeight, s.fetchedTime = height, time.Now()
+		s.fetchTimes[height] = time.Now()
 	}
 	return err == nil
 }
@@ -159,12 +161,17 @@ func (s *Syncer) fetchLastEntry(ctx context.Context, height int64) (*chain.State
 }
 
 func (s *Syncer) replayAfterRepair(ctx context.Context, height int64) error {
-	isDamaged := func(d store.Damage) bool { return d.FirstHeight <= height && height <= d.LastHeight }
-	switch {
-	case !slices.ContainsFunc(s.config.Store.ListDamage(), isDamaged):
+	ranges := s.config.Store.ListDamage()
+	index := slices.IndexFunc(ranges,
+		func(d store.Damage) bool { return d.FirstHeight <= height && height <= d.LastHeight })
+	if index < 0 {
 		return s.config.Executor.RepeatHandshake(ctx)
-	case !s.canFetchBlock(ctx, height) && s.peers.needsSnapshot(height):
-		return s.replacePrunedBlocks(ctx, height)
+	}
+	// A repair also needs the next header, which proves the block's results.
+	for _, needed := range []int64{height, min(height+1, ranges[index].LastHeight)} {
+		if !s.canFetchBlock(ctx, needed) && s.peers.needsSnapshot(needed) {
+			return s.replacePrunedBlocks(ctx, height)
+		}
 	}
 	return nil
 }

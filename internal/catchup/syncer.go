@@ -93,9 +93,8 @@ type Syncer struct {
 	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.
 	prunedHeight int64
 	snapshotTime time.Time
-	// fetchedTime is when canFetchBlock last obtained the block of fetchedHeight.
-	fetchedHeight int64
-	fetchedTime   time.Time
+	// fetchTimes holds when canFetchBlock last obtained each block. Only a mismatch adds heights, two for each gap.
+	fetchTimes map[int64]time.Time
 }
 
 // New registers the catch-up channels, so it must precede the host's Run.
@@ -105,7 +104,8 @@ func New(config Config) *Syncer {
 		config.MayCommit = func(int64) bool { return true }
 	}
 	peers := newPeerTable(config.Host.EstimateRoundTrip)
-	syncer := &Syncer{config: config, peers: peers, client: newClient(config.Host, peers), server: newServer(config)}
+	syncer := &Syncer{config: config, peers: peers, client: newClient(config.Host, peers), server: newServer(config),
+		fetchTimes: map[int64]time.Time{}}
 	config.Host.Register(requestChannel, p2p.Limits{
 		Name: "catchup_request", Priority: p2p.PriorityNormal, MaxMessageBytes: maxRequestBytes,
 		MaxQueueBytes: 64 * maxRequestBytes,
