@@ -24,3 +24,6 @@ disks and inputs equal those of the only cluster after a restore or an outage, w
 (`test/known/stock_old_cluster.py`). The samples can also miss a cluster that signed for under a sixteenth of the absence that followed.
 
 That stop also held up a recovery back to the old cluster. A key's return from retirement now clears it (`TestKeyThatReturnsIsNoLongerStopped`).
+
+A model that read that search found that it took one failed request for pruning, and never repeated it. It now ends only below the node's
+earliest block, and otherwise retries with a backoff (`TestSearchOfSkippedHeightsRetriesAfterError`).

@@ -14,3 +14,11 @@ meanwhile. A stop that it reports for a known election vote is cleared.
 `TestEarlierReleaseCannotStopKeyForElectionVote`.
 
 **Cost:** If that replica's node is down, the key waits until the replica is upgraded or stopped.
+
+A model that checked the fix found that such a replica still stopped the key after a partition, because only the election votes of the
+last 11 commits were known. Each replica, the witness too, now remembers the heights of the last 60
+(`TestWitnessClearsStopForElectionVote`).
+
+**Open:** They are only in memory, so the stop remains if both upgraded replicas restart during the partition
+(`test/known/stock_partitioned_upgrade.py`). Waiting for the absent replica would block every election while its site is down.
+A fix must store the heights, or verify the stop's commit.

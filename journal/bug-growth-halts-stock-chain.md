@@ -11,3 +11,9 @@ signing.
 the last three commits have under a third.
 
 **Test:** `test/stock` `TestGrowthNeedsChainThatCommitsWithoutTheKey`.
+
+A model that read the fix found that a halt shows only after 10 s, and that offline validators with other key types counted as online.
+The command now waits for a new block and checks again, and such validators count only by their precommits
+(`TestAbsentValidatorOfOtherKeyTypeIsOffline`).
+
+**Cost:** A growth waits for one block, and is refused after 30 s without one.

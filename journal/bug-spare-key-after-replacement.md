@@ -10,5 +10,6 @@
 
 **Test:** `TestSpareKeyIsNoProblemAfterReplacement`.
 
-**Unchanged:** After `signer recover`, an unstaked key with a node stays critical until it is staked. A staked key whose node is far behind
-looks the same.
+After `signer recover` or a loss of logs, an unstaked key with a node was critical too, since a staked key whose node is far behind
+looks the same. It is now a notice if that node is within five heights of another key that the cluster signs for on that chain
+(`TestKeyThatAwaitsItsStakeIsNotCritical`, `TestRestoredKeyAwaitsStakeOnlyWithCurrentNode`). Without such a key, it stays critical.

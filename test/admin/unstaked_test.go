@@ -20,4 +20,15 @@ func TestKeyThatAwaitsItsStakeIsNotCritical(t *testing.T) {
 	screen := d.waitForStatus("key unstaked: not a validator yet")
 	require.NotContains(t, screen, "CRITICAL")
 	waitForAlerts(t, d.startPrometheus())
+
+	// A recovery's target has no log of the key either.
+	for _, name := range []string{"main/a", "main/b", "main/w"} {
+		d.stop(name)
+	}
+	d.Run("rm -r main/[abw]/data")
+	for _, name := range []string{"main/a", "main/b", "main/w"} {
+		d.start(name)
+	}
+	d.waitForPrecommit()
+	require.NotContains(t, d.waitForStatus("key unstaked: not a validator yet"), "key unstaked: not signing")
 }

@@ -44,8 +44,10 @@ func TestGrowthNeedsChainThatCommitsWithoutTheKey(t *testing.T) {
 	n.attachValidator("single", "a", n.node.address, "--rpc "+n.chain.StartServer(nil))
 	requireRefusal("over two thirds")
 	n.chain.SetValidators(other, own)
+	n.addBlocks(4)
+	requireRefusal("has committed no block after height 10")
+	defer n.startEmptyBlocks()()
 	shell.WaitUntil(t, "the cluster grows", func() bool {
-		n.addBlocks(1)
 		_, err := n.Try(script)
 		return err == nil
 	})

@@ -4,14 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
+
+// newBlockTimeout is how long a growth waits for the next block of a stock chain.
+const newBlockTimeout = 30 * time.Second
 
 // PrepareGrowth writes directory/NAME for each replica that is to join a cluster of one. It skips a replica whose
 // home an earlier call has written, and tells the running one only their certificates.
@@ -109,7 +115,7 @@ func (a *Admin) growFirstReplica(ctx context.Context, cluster registry.Cluster) 
 	if err := all.checkMajority(); err != nil {
 		return err
 	}
-	if err := checkChainsAdvanceWithout(all[0].status.Keys); err != nil {
+	if err := a.checkLiveChains(ctx, all[0].status.Keys); err != nil {
 		return fmt.Errorf("%w, so nothing was changed: a growth needs a chain that commits without this cluster; "+
 			"otherwise use `haltsafe key migrate`", err)
 	}
@@ -122,6 +128,37 @@ func (a *Admin) growFirstReplica(ctx context.Context, cluster registry.Cluster) 
 			storeErr, err)
 	}
 	return nil
+}
+
+// checkLiveChains is checkChainsAdvanceWithout before and after a new block of each stock chain, whose halt shows only
+// after a timeout.
+func (a *Admin) checkLiveChains(ctx context.Context, statuses []*protocol.KeyStatus) error {
+	if err := checkChainsAdvanceWithout(statuses); err != nil {
+		return err
+	}
+	startHeights := map[string]int64{}
+	for _, status := range statuses {
+		if status.IsChainIndependent && !status.Retired {
+			startHeights[status.Key.ChainID] = status.Lease.View.Height
+		}
+	}
+	for deadline := time.Now().Add(newBlockTimeout); len(startHeights) > 0; {
+		if time.Now().After(deadline) || !platform.Sleep(ctx, pollInterval) {
+			chainID := slices.Min(slices.Collect(maps.Keys(startHeights)))
+			return fmt.Errorf("chain %q has committed no block after height %d", chainID, startHeights[chainID])
+		}
+		all := a.sendCommands(ctx, nil, allKeys)
+		if err := all.checkMajority(); err != nil {
+			return err
+		}
+		statuses = all[0].status.Keys
+		for _, status := range statuses {
+			if status.Lease.View.Height > startHeights[status.Key.ChainID] {
+				delete(startHeights, status.Key.ChainID)
+			}
+		}
+	}
+	return checkChainsAdvanceWithout(statuses)
 }
 
 // checkChainsAdvanceWithout fails unless each chain can commit the claims of a grown cluster while all keys

@@ -122,7 +122,6 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		custody.isClaimedElsewhere, custody.isInForceElsewhere = false, false
 	}
 	report.hasEveryKeyHolder = hasEveryHolder
-	report.awaitsStake = isUnstaked(statuses) && slices.ContainsFunc(statuses, (*protocol.KeyStatus).AwaitsStake)
 	report.hasPendingClaim = hasPendingClaim(statuses)
 	// Without a node the replicas know only the mark, which stays below the height at which the latest claim takes effect.
 	isGone := custody.isClaimedElsewhere && report.NodeCount == 0 && !custody.isArriving

@@ -184,7 +184,10 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		}
 	}
 	status.SurvivesFailure = protocol.IsMajority(healthyCount-1, len(all))
+	signedHeights := protocol.SignedHeights{}
+	awaitsStake := func(status *protocol.KeyStatus) bool { return status.AwaitsStake(signedHeights) }
 	for id := range statuses {
+		signedHeights.AddStatuses(statuses[id])
 		if _, found := contents.Keys[id]; !found {
 			status.unlistedKeyCount++
 		}
@@ -200,6 +203,7 @@ func newStatus(contents *registry.Registry, all replies) Status {
 	for _, key := range contents.ListKeys() {
 		report := newKeyReport(key, cluster, statuses[key.ID()])
 		report.applyActivity(all)
+		report.awaitsStake = isUnstaked(statuses[key.ID()]) && slices.ContainsFunc(statuses[key.ID()], awaitsStake)
 		report.isSpare = isSpareKey(contents, report, statuses[key.ID()])
 		report.applyStockNodes(status.Replicas, statuses[key.ID()])
 		report.Unknown = hasUnheardHolder && !report.Moved && report.NodeCount == 0

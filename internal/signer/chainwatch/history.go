@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -17,13 +18,16 @@ import (
 // then take about 200 requests.
 const searchStrideDivisor = 16
 
+// maxSearchInterval bounds the backoff after failed searches.
+const maxSearchInterval = 8 * time.Second
+
 type earlierPrecommits = map[chain.PublicKey]lease.EarlierPrecommit
 
 // searchSkippedHeights looks for the last precommit of each key that the latest commits lack, at the heights that the
 // observations have skipped. Another signer may have had the key there.
 func (e *endpoint) searchSkippedHeights(ctx context.Context, watcher *Watcher) {
 	var searchedHeight int64
-	for platform.Sleep(ctx, pollInterval) {
+	for interval := pollInterval; platform.Sleep(ctx, interval); {
 		watcher.mutex.Lock()
 		observation, isBehind, keys := e.result.observation, e.result.isBehind, slices.Clone(watcher.keys)
 		watcher.mutex.Unlock()
@@ -35,7 +39,9 @@ func (e *endpoint) searchSkippedHeights(ctx context.Context, watcher *Watcher) {
 		}
 		found, err := e.rpc.searchPrecommits(ctx, keys, searchedHeight+1, observation.Commits[0].Height-1)
 		if err == nil {
-			searchedHeight = observation.Height - 1
+			searchedHeight, interval = observation.Height-1, pollInterval
+		} else {
+			interval = min(2*interval, maxSearchInterval)
 		}
 		watcher.mutex.Lock()
 		maps.Copy(watcher.earlierPrecommits, found)
@@ -52,6 +58,7 @@ func (c *client) searchPrecommits(
 	ctx context.Context, keys []chain.PublicKey, firstHeight, lastHeight int64,
 ) (earlierPrecommits, error) {
 	found := earlierPrecommits{}
+	var lastErr error
 	getStride := func(height int64) int64 { return 1 + (lastHeight-height)/searchStrideDivisor }
 	for height := lastHeight; height >= firstHeight && len(keys) > 0; height -= getStride(height) {
 		signed, err := c.getSignedHeader(ctx, height)
@@ -59,6 +66,7 @@ func (c *client) searchPrecommits(
 			if status, err := c.getStatus(ctx); err != nil || height <= status.EarliestHeight {
 				return found, err
 			}
+			lastErr = err
 			continue
 		}
 		keys = slices.DeleteFunc(keys, func(key chain.PublicKey) bool {
@@ -69,7 +77,7 @@ func (c *client) searchPrecommits(
 			return isTagged(precommit)
 		})
 	}
-	return found, nil
+	return found, lastErr
 }
 
 func findPrecommit(commit *cmttypes.Commit, key chain.PublicKey) lease.Precommit {

@@ -170,6 +170,8 @@ func (s validatorSet) readCommit(commit *cmttypes.Commit, next *cmttypes.Header)
 	for index, entry := range commit.Signatures {
 		if key, isEd25519 := s[index].getPublicKey(); isEd25519 {
 			result.Precommits[key] = convertPrecommit(entry)
+		} else if convertPrecommit(entry).IsPresent {
+			result.OtherKeyTypePower += s[index].Power
 		}
 	}
 	return result, nil

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -158,4 +159,38 @@ func TestCheckHaltReadsVotesAndLaterBlocks(t *testing.T) {
 	require.ErrorContains(t, err, "shows block 1")
 	_, err = chainwatch.CheckHalt([]chainwatch.Report{{Error: "connection refused"}}, 1)
 	require.ErrorContains(t, err, "no RPC of the chain responds")
+}
+
+func TestAbsentValidatorOfOtherKeyTypeIsOffline(t *testing.T) {
+	secpKey := secp256k1.GenPrivKey()
+	other, own := rpctest.NewSigner(60), rpctest.NewValidator(ownKey, 20)
+	stock := rpctest.NewChain(t, chainID, 1, other, own)
+	stock.AddBlocks(4)
+	stock.SetValidators(other, own, rpctest.Validator{PublicKey: secpKey.PubKey(), PrivateKey: secpKey, Power: 20})
+	stock.AddBlocks(1)
+	watcher := startWatcher(t, stock.StartServer(nil), chainwatch.TrustRoot{})
+	isOwn := map[chain.PublicKey]bool{ownKey: true}
+	require.False(t, watcher.requireHeight(t, 5).IsLiveWithout(isOwn))
+	stock.AddBlocks(3)
+	require.True(t, watcher.requireHeight(t, 8).IsLiveWithout(isOwn))
+}
+
+func TestSearchOfSkippedHeightsRetriesAfterError(t *testing.T) {
+	stock := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9), ownValidator)
+	stock.AddBlocks(3)
+	stock.AddBlock(ownTimestamp)
+	stock.AddBlocks(15)
+	var hasFailed atomic.Bool
+	watcher := startWatcher(t, stock.StartServer(func(result string) string {
+		if strings.Contains(result, `"height":"4"`) && !hasFailed.Swap(true) {
+			return "{}"
+		}
+		return result
+	}), chainwatch.TrustRoot{})
+	require.Eventually(t, func() bool {
+		stock.AddBlocks(1)
+		observation, _ := watcher.pollChain()
+		return observation != nil && observation.EarlierPrecommits[ownKey].Height > 0
+	}, 20*time.Second, time.Second)
+	require.True(t, hasFailed.Load())
 }

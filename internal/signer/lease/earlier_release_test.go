@@ -104,3 +104,15 @@ func TestEarlierReleaseCannotStopKeyForElectionVote(t *testing.T) {
 	n.runEarlierRelease(1, lease.Stop{Height: n.height})
 	require.True(t, n.getStatus(cluster).Lease.Stop.IsActive())
 }
+
+func TestWitnessClearsStopForElectionVote(t *testing.T) {
+	witness := lease.NewHolder([32]byte{}, lease.Stop{})
+	witness.SetReplica(lease.Replica{Index: witnessIndex, Count: 3})
+	var election lease.Election
+	election.Votes[0] = lease.ElectionCommit{Height: 20, IsNil: true}
+	witness.HandleMessage(0, lease.Message{Terms: lease.Terms{Election: election}})
+	for _, height := range []int64{20, 21} {
+		witness.HandleMessage(1, lease.Message{Terms: lease.Terms{Stop: lease.Stop{Height: height}}})
+		require.Equal(t, height == 21, witness.GetMessage().Terms.Stop.IsActive())
+	}
+}

@@ -138,6 +138,12 @@ func (h *Holder) changeEpoch(charter Charter) {
 // HandleMessage takes the state of the peer at index.
 func (h *Holder) HandleMessage(index int, message Message) {
 	h.peers[index] = message
+	// A witness reads no commits, but may outlast the key holder that has.
+	for _, vote := range message.Terms.Election.Votes {
+		if vote.Height > 0 {
+			mergeCommits(h.electionVotes[:], []ElectionCommit{{Height: vote.Height}})
+		}
+	}
 	terms := Terms{Stop: message.Terms.Stop}
 	if h.charter.Epoch != 0 && message.Charter.Epoch == h.charter.Epoch {
 		terms = message.Terms

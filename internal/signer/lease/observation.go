@@ -34,14 +34,20 @@ type Observation struct {
 // IsLiveWithout reports whether the chain would go on without the keys in isExcluded. A validator counts as online if
 // it is in one of the last three commits.
 func (o *Observation) IsLiveWithout(isExcluded map[chain.PublicKey]bool) bool {
-	var absentPower int64
+	var absentPower, otherPresentPower int64
+	otherPower := o.TotalPower
 	recent := o.Commits[max(0, len(o.Commits)-3):]
 	for key, power := range o.Powers {
 		isPresent := func(commit Commit) bool { return commit.Precommits[key].IsPresent }
 		if isExcluded[key] || !slices.ContainsFunc(recent, isPresent) {
 			absentPower += power
 		}
+		otherPower -= power
 	}
+	for _, commit := range recent {
+		otherPresentPower = max(otherPresentPower, commit.OtherKeyTypePower)
+	}
+	absentPower += max(0, otherPower-otherPresentPower)
 	return !o.IsHalted && !o.IsSyncing && 3*absentPower < o.TotalPower
 }
 
@@ -52,6 +58,8 @@ type Commit struct {
 	NextBlockTime int64
 	// Precommits has an entry for each ed25519 validator of Height.
 	Precommits map[chain.PublicKey]Precommit
+	// OtherKeyTypePower is that of the remaining validators with a precommit.
+	OtherKeyTypePower int64
 }
 
 // Precommit is one validator's entry in a commit.

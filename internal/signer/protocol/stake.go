@@ -1,7 +1,24 @@
 package protocol
 
-// AwaitsStake reports whether the key is known never to have signed, and is no validator at ProvenHeight.
-func (s *KeyStatus) AwaitsStake() bool {
+// maxStakeLag is the number of heights by which the validators that a key's node shows may trail its chain.
+const maxStakeLag = 5
+
+// SignedHeights has, by chain ID, the highest mark of a Haltsafe key that can sign.
+type SignedHeights map[string]int64
+
+// AddStatuses raises the heights to those of statuses.
+func (h SignedHeights) AddStatuses(statuses []*KeyStatus) {
+	for _, status := range statuses {
+		if !status.Key.Stock && status.Fence == nil && status.NodeCount > 0 && status.Power > 0 {
+			h[status.Key.ChainID] = max(h[status.Key.ChainID], status.HighWaterMark.Height)
+		}
+	}
+}
+
+// AwaitsStake reports whether the key is known never to have signed, and is no validator at ProvenHeight. Without an
+// intact record, signedHeights must show that its node is current: a staked key whose node is behind looks the same.
+func (s *KeyStatus) AwaitsStake(signedHeights SignedHeights) bool {
+	signedHeight := signedHeights[s.Key.ChainID]
 	return s.TotalPower > 0 && s.Power == 0 && s.Claims.Latest == nil && s.HighWaterMark.Height == 0 &&
-		s.State >= StateIntact
+		(s.State >= StateIntact || signedHeight > 0 && s.ProvenHeight+maxStakeLag >= signedHeight)
 }

@@ -58,6 +58,14 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			set(gauge.getValue(key), keys[key.Key.ID()].Name, key.Key.PublicKey.Address().String())
 		}
 	}
+	signedHeights := protocol.SignedHeights{}
+	signedHeights.AddStatuses(status.Keys)
+	setAwaitsStake := newGauge("key_awaits_stake", "1 if the key has never signed, and is not a validator yet.",
+		"key", "address")
+	for _, key := range status.Keys {
+		setAwaitsStake(convertBool(key.AwaitsStake(signedHeights)),
+			keys[key.Key.ID()].Name, key.Key.PublicKey.Address().String())
+	}
 	setAttached := newGauge("privval_connected", "1 if the connection to a stock CometBFT node is open.", "key", "node")
 	for _, attachment := range status.Attachments {
 		setAttached(convertBool(attachment.Connected), keys[attachment.Key.ID()].Name, attachment.Address)
@@ -89,8 +97,6 @@ var keyGauges = []struct {
 			return convertBool(key.Retired ||
 				claim != nil && claim.ClusterID != key.Replica.ClusterID && key.HasClaimsAt(key.HighWaterMark.Height))
 		}},
-	{"key_awaits_stake", "1 if the key has never signed, and is not a validator yet.",
-		func(key *protocol.KeyStatus) float64 { return convertBool(key.AwaitsStake()) }},
 	{"key_stopped", "1 if a stock key has stopped because another signer has used it.",
 		func(key *protocol.KeyStatus) float64 { return convertBool(key.Lease.Stop.IsActive()) }},
 	{"key_spare_replicas", "Replicas that can fail before the key stops signing.",
