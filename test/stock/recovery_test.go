@@ -54,7 +54,7 @@ func TestRecoveryClearsOnlyStopThatPrecedesIt(t *testing.T) {
 	n.chain.AddBlocks(1)
 	n.waitForStatus(stopText)
 	n.chain.AddBlocks(20)
-	n.requireFailure(recoverScript, "repeat the command")
+	n.requireFailure(recoverScript, "signer resume --chain-id")
 	text, _ = n.getStatus()
 	require.Contains(t, text, stopText)
 }

@@ -70,6 +70,10 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 	}
 	driver := &recoveryDriver{
 		lost: lost.GetRegistry().Cluster, target: target, keys: keys, progress: map[protocol.KeyID]*recoveryProgress{},
+		isFirstAttempt: map[protocol.KeyID]bool{},
+	}
+	for id, key := range lost.GetRegistry().Keys {
+		driver.isFirstAttempt[id] = key.Export == nil && driver.lost.ID != target.GetRegistry().Cluster.ID
 	}
 	driver.takesFromAnyCluster = len(options.Keys) > 0 && driver.lost.ID == target.GetRegistry().Cluster.ID
 	err = pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -25,15 +26,36 @@ type recoveryDriver struct {
 	// the first other cluster that its claims name.
 	takesFromAnyCluster bool
 	progress            map[protocol.KeyID]*recoveryProgress
+	// isFirstAttempt has the keys that come from another cluster, whose home records no recovery of them yet.
+	isFirstAttempt map[protocol.KeyID]bool
 }
 
-// recoveryProgress is what earlier polls have shown of one native key.
+// recoveryProgress is what earlier polls have shown of one key.
 type recoveryProgress struct {
 	scope protocol.StatementScope
 	// foreignSince is the time from which the latest claim has named a third cluster, or zero.
 	foreignSince time.Time
 	// unfencedHeight is the key's height when the target first reported that it can sign under its own claim, or nil.
 	unfencedHeight *int64
+	// startHeight is the first that an RPC of the target has shown for a stock key, or zero.
+	startHeight int64
+}
+
+// isStopObsolete reports whether a stock key's other signer has been absent since the recovery began, and for a whole
+// lease. A new cluster would have no stop for it.
+func (p *recoveryProgress) isStopObsolete(statuses []*protocol.KeyStatus) bool {
+	lastHeight := min(p.startHeight+1, findViewHeight(statuses)-lease.WindowSize)
+	isLater := func(status *protocol.KeyStatus) bool { return status.Lease.Stop.Height > lastHeight }
+	return !slices.ContainsFunc(statuses, isLater)
+}
+
+func hasActiveStop(status *protocol.KeyStatus) bool { return status.Lease.Stop.IsActive() }
+
+func findViewHeight(statuses []*protocol.KeyStatus) (height int64) {
+	for _, status := range statuses {
+		height = max(height, status.Lease.View.Height)
+	}
+	return height
 }
 
 func (p *recoveryProgress) isMigratingToLostCluster(status *protocol.KeyStatus) bool {
@@ -49,6 +71,7 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 	for _, key := range d.keys {
 		report := newKeyReport(key, d.target.GetRegistry().Cluster, statuses[key.ID()])
 		progress := d.observeClaims(report, statuses[key.ID()])
+		progress.startHeight = cmp.Or(progress.startHeight, findViewHeight(statuses[key.ID()]))
 		order := protocol.Command{Key: key.ID(), TakeOver: true, Scope: progress.scope}
 		switch {
 		case !progress.foreignSince.IsZero() && time.Since(progress.foreignSince) > foreignClaimTimeout:
@@ -56,6 +79,14 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 		case !progress.foreignSince.IsZero():
 			// The order covers no claim of the third cluster, but lets it repeat a handover to the lost one.
 			waiting[key.Name] = "a node that shows a claim or a handover for cluster " + d.lost.Name
+			commands = append(commands, order)
+		case slices.ContainsFunc(statuses[key.ID()], hasActiveStop):
+			waiting[key.Name] = fmt.Sprintf("sole custody: another signer has used this key (if this persists, stop that "+
+				"signer for good, and run `haltsafe signer resume --chain-id %s --key %s` with the target's home)",
+				key.ChainID, key.Name)
+			if d.isFirstAttempt[key.ID()] && progress.isStopObsolete(statuses[key.ID()]) {
+				order = protocol.Command{Key: key.ID(), StockCommand: protocol.StockCommand{Resume: &lease.Resume{}}}
+			}
 			commands = append(commands, order)
 		case !report.CanSign:
 			waiting[key.Name], progress.unfencedHeight = report.describeFence(), nil

@@ -110,13 +110,12 @@ func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []r
 	var pendingKeys []registry.Key
 	var affectedNames []string
 	statuses := a.readStatuses(ctx, keys...)
-	isStopped := func(status *protocol.KeyStatus) bool { return status.Lease.Stop.IsActive() }
 	for _, key := range keys {
 		isPending := a.GetRegistry().ClaimFloors[key.ID()].IsPending && !slices.ContainsFunc(statuses[key.ID()], holdsLease)
 		if isPending {
 			pendingKeys = append(pendingKeys, key)
 		}
-		if isPending || slices.ContainsFunc(statuses[key.ID()], isStopped) {
+		if isPending || slices.ContainsFunc(statuses[key.ID()], hasActiveStop) {
 			affectedNames = append(affectedNames, key.Name)
 		}
 	}
