@@ -53,6 +53,8 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
 	"stock_export_in_lock.py":          {symptom: `has_resumed=False within 60 s of the move`, isRace: true},
+	"stock_partitioned_upgrade.py":     {symptom: `is_stopped=True without another signer`, isRace: true},
+	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 }
 
