@@ -6,8 +6,8 @@
 
 **Cause:** Nothing on a halted chain names the first replacement. It vetoed the second, but with a replica key that the second did not know.
 
-**Fix:** A key holder that relies on a statement about another cluster vetoes every request of its key, with the consensus key. Only another such
-cluster obeys. A first version vetoed only the identity that it replaced, and a cluster of three outvoted that. The statement that the status asks for includes
+**Fix:** A key holder that relies on a statement about another cluster vetoes every request of its key, with the consensus key.
+A first version vetoed only the identity that it replaced, and a cluster of three outvoted that. The statement that the status asks for includes
 every cluster to which the lost one was recovered earlier, since a replacement that is cut off cannot veto.
 
 **Tests:** spec/handover.pml with `STATEMENT_OMITS_EARLIER_RECOVERY`, `TestFirstReplacementOfLostTargetVetoesSecond`,

@@ -78,21 +78,39 @@ func TestLostSourceAndTargetAreRecovered(t *testing.T) {
 	d.requireNoDoubleSignature()
 }
 
-func TestFirstRecoveryVetoesSecond(t *testing.T) {
+// recoverInHalt recovers the key to a new cluster of three, and waits until its status matches expectedPattern.
+func (d *deployment) recoverInHalt(cluster, expectedPattern string) {
+	d.startCluster(cluster, replicaNames...)
+	d.Start("recover", "haltsafe signer recover --home $ADMIN --credentials nodes --to "+cluster+"/admin")
+	getStatus := "haltsafe signer status --home " + cluster + "/admin"
+	d.waitForOutput(getStatus, "confirm-moved")
+	d.runf("haltsafe signer confirm-moved --home %s/admin", cluster)
+	d.waitForOutput(getStatus, expectedPattern)
+}
+
+const (
+	unfencedPattern = "1 of 1 keys can sign"
+	vetoedPattern   = `(?s)0 of 1 keys can.*has\s+vetoed`
+)
+
+// replaceMainInHalt returns a halted chain, whose key the cluster "first" has recovered from the stopped "main".
+func replaceMainInHalt(t *testing.T) *deployment {
 	d := launchWithImportedKey(t, minorPower)
 	d.haltChain()
 	d.stop("main/a")
-	for _, step := range [][2]string{
-		{"first", "1 of 1 keys can sign"}, {"second", `(?s)0 of 1 keys can.*has\s+vetoed`},
-	} {
-		cluster, expected := step[0], step[1]
-		d.startCluster(cluster, replicaNames...)
-		d.Start("recover", "haltsafe signer recover --home $ADMIN --credentials nodes --to "+cluster+"/admin")
-		getStatus := "haltsafe signer status --home " + cluster + "/admin"
-		d.waitForOutput(getStatus, "confirm-moved")
-		d.runf("haltsafe signer confirm-moved --home %s/admin", cluster)
-		d.waitForOutput(getStatus, expected)
-	}
+	d.recoverInHalt("first", unfencedPattern)
+	return d
+}
+
+func TestFirstRecoveryVetoesSecond(t *testing.T) {
+	replaceMainInHalt(t).recoverInHalt("second", vetoedPattern)
+}
+
+func TestReplacementVetoesLostClusterThatReturns(t *testing.T) {
+	d := replaceMainInHalt(t)
+	d.start("main/a")
+	require.Regexp(t, vetoedPattern, d.waitForStatus(unfencedPattern+"|"+vetoedPattern))
+	d.waitForOutput("haltsafe signer status --home first/admin", unfencedPattern)
 }
 
 func TestInterruptedMigrationDoesNotBlockHandover(t *testing.T) {

@@ -125,7 +125,8 @@ type ChallengeRequest struct {
 type Veto struct {
 	Nonce uint64 `json:"nonce"`
 	// Process is the author's, and Signature is by its replica key. A cluster that replaces a dead one instead gives
-	// the tag of its ID, signs with the consensus key, and sets MinSequence while it is fenced.
+	// the tag of its ID, signs with the consensus key, and while it is fenced sets MinSequence to the first claim
+	// whose machines it does not replace.
 	Process   uint64          `json:"process"`
 	Signature chain.Signature `json:"signature"`
 	// MinSequence, unless it is zero, limits the veto to the claims from that sequence on that list Process.

@@ -122,7 +122,9 @@ func (e VetoReceived) apply(k *KeyState) error {
 		return nil
 	}
 	if k.key.PublicKey.Verify(e.SignBytes(k.key), e.Signature) {
-		k.handleReplacementVeto(e.Veto)
+		if k.mustObeyReplacement(e.Veto) {
+			k.obeyVeto()
+		}
 		return nil
 	}
 	listed := k.getListingClaim(k.getCurrentGroup()).GetMember(k.process.Index)

@@ -5,14 +5,23 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// Two clusters that have each been told to replace a dead one share no identity and no replica key. So they veto each
-// other with the consensus key. An unfenced cluster wins, and of two fenced ones that with the higher tag.
+// A cluster that has been told to replace a dead one vetoes with the consensus key, because neither the replaced
+// cluster nor a second replacement knows its replica keys.
 
 // isReplacement reports whether the process relies on a statement that another cluster is dead.
 func (k *KeyState) isReplacement() bool {
 	deadID, group := k.statements.deadClusterID, k.getCurrentGroup()
 	return !deadID.IsZero() && deadID != k.process.ClusterID || k.statements.deadTargetSequence != 0 ||
 		group.IsMember() && k.IsForeign(group)
+}
+
+// getRequestSequence returns the sequence of the latest claim for whose machines this process requests a halt proof.
+func (k *KeyState) getRequestSequence() uint64 {
+	group := k.getCurrentGroup()
+	if k.IsPredecessorDead(k.latest) {
+		group = k.latest
+	}
+	return max(group.GetSequence(), k.GetRequester().Handover.GetSequence(), k.statements.deadTargetSequence)
 }
 
 // ListReplacementVetoes returns the vetoes of a replacement, which the caller signs with the consensus key.
@@ -22,7 +31,7 @@ func (k *KeyState) ListReplacementVetoes(challenge *proof.Challenge) (vetoes []p
 	}
 	veto := protocol.Veto{Process: protocol.GetTag(k.process.ClusterID)}
 	if !k.getCurrentGroup().IsMember() {
-		veto.MinSequence = k.latest.GetSequence() + 1
+		veto.MinSequence = k.getRequestSequence() + 1
 	}
 	for _, veto.Nonce = range challenge.ListAllNonces(k.key.PublicKey.Address()) {
 		vetoes = append(vetoes, veto)
@@ -30,9 +39,17 @@ func (k *KeyState) ListReplacementVetoes(challenge *proof.Challenge) (vetoes []p
 	return vetoes
 }
 
-func (k *KeyState) handleReplacementVeto(veto protocol.Veto) {
-	ownTag := protocol.GetTag(k.process.ClusterID)
-	if k.isReplacement() && (veto.Process > ownTag || veto.Process < ownTag && veto.MinSequence == 0) {
-		k.obeyVeto()
+// mustObeyReplacement does not depend on whether this process is still fenced. It was when it sent the vetoed nonce,
+// and the author, who has disregarded its vetoes of that time, may complete a halt proof without a new request.
+func (k *KeyState) mustObeyReplacement(veto protocol.Veto) bool {
+	switch ownTag := protocol.GetTag(k.process.ClusterID); {
+	case veto.Process == ownTag:
+		return false
+	case veto.MinSequence == 0:
+		return true
+	case k.isReplacement():
+		return veto.Process > ownTag
 	}
+	// A migration's target outranks a fenced replacement of its source, which the pending claim blocks.
+	return k.getRequestSequence() < veto.MinSequence
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
@@ -33,27 +34,68 @@ func TestOnlyReplacementVetoesEveryRequestOfItsKey(t *testing.T) {
 	require.Empty(t, listVetoes(newClaimedFixture(t, otherCluster, otherMembers)))
 
 	f, expected := newReplacement(t, otherCluster), []protocol.Veto{{Nonce: 7, Process: protocol.GetTag(ownCluster)}}
-	require.NotZero(t, listVetoes(f)[0].MinSequence)
+	require.EqualValues(t, 2, listVetoes(f)[0].MinSequence)
 	f.applyEvent(f.newHaltProof())
 	f.commitBlock(f.newClaim(2, ownCluster, runningMembers))
 	require.Equal(t, expected, listVetoes(f), "it signs one more height in that place")
 	f, _ = newResumedSource(t)
 	require.Equal(t, expected, listVetoes(f))
+
+	for nextCluster, minSequence := range map[chain.Hash]uint64{otherCluster: 3, thirdCluster: 2} {
+		f = newClaimedFixture(t, otherCluster, otherMembers)
+		f.commitBlock(f.newClaim(2, nextCluster, otherMembers))
+		f.applyEvent(newTakeOver(otherCluster, 2))
+		f.applyEvent(newConfirmation(otherCluster, 2))
+		require.Equal(t, minSequence, listVetoes(f)[0].MinSequence, "claim 2 is committed, but not in force")
+	}
+}
+
+// applyVeto reports whether the replica obeys a veto of its current nonce, which the key with signerName has signed.
+func (f *fixture) applyVeto(signerName string, tag, minSequence uint64) bool {
+	veto := protocol.Veto{Nonce: f.GetRequester().Nonce, Process: tag, MinSequence: minSequence}
+	veto.Signature = signAs(signerName, veto.SignBytes(f.key))
+	f.applyEvent(safety.VetoReceived{Veto: veto})
+	return f.IsVetoed()
 }
 
 func TestReplacementObeysUnfencedOrHigherCluster(t *testing.T) {
 	ownTag := protocol.GetTag(ownCluster)
-	isVetoed := func(dead chain.Hash, signer string, tag, minSequence uint64) bool {
-		f := newReplacement(t, dead)
-		veto := protocol.Veto{Nonce: f.GetRequester().Nonce, Process: tag, MinSequence: minSequence}
-		veto.Signature = signAs(signer, veto.SignBytes(f.key))
-		f.applyEvent(safety.VetoReceived{Veto: veto})
-		return f.IsVetoed()
+	require.True(t, newReplacement(t, otherCluster).applyVeto("validator-1", ownTag-1, 0))
+	require.True(t, newReplacement(t, otherCluster).applyVeto("validator-1", ownTag+1, 1))
+	require.False(t, newReplacement(t, otherCluster).applyVeto("validator-1", ownTag-1, 2))
+	require.False(t, newReplacement(t, otherCluster).applyVeto("validator-1", ownTag, 0))
+	require.False(t, newReplacement(t, otherCluster).applyVeto("stranger", ownTag+1, 0))
+}
+
+// The higher cluster has disregarded the veto of this one, so both would sign if the halt proof outranked a late veto.
+func TestLateVetoOfHigherFencedReplacementRevokesHaltProof(t *testing.T) {
+	f := newReplacement(t, otherCluster)
+	f.applyEvent(f.newHaltProof())
+	require.True(t, f.describeLatest().Member)
+	require.True(t, f.applyVeto("validator-1", protocol.GetTag(ownCluster)+1, 2))
+	require.False(t, f.describeLatest().Member)
+}
+
+func TestReplacedClusterObeysItsReplacement(t *testing.T) {
+	ownTag := protocol.GetTag(ownCluster)
+	for _, tag := range []uint64{ownTag - 1, ownTag, ownTag + 1} {
+		for minSequence, coversClaim := range map[uint64]bool{0: true, 1: false, 2: true} {
+			restarted := newClaimedFixture(t, ownCluster, runningMembers)
+			restarted.restartProcess(func(*signerpb.LogKey) {})
+			for name, f := range map[string]*fixture{"restarted": restarted, "moved": newReplacement(t, ownCluster)} {
+				haltProof, expected := f.newHaltProof(), coversClaim && tag != ownTag
+				require.Equal(t, expected, f.applyVeto("validator-1", tag, minSequence),
+					"%s, tag %d, MinSequence %d", name, tag, minSequence)
+				f.applyEvent(haltProof)
+				require.Equal(t, !expected, f.describeLatest().Member)
+			}
+		}
 	}
-	require.True(t, isVetoed(otherCluster, "validator-1", ownTag-1, 0))
-	require.True(t, isVetoed(otherCluster, "validator-1", ownTag+1, 2))
-	require.False(t, isVetoed(otherCluster, "validator-1", ownTag-1, 2))
-	require.False(t, isVetoed(otherCluster, "validator-1", ownTag, 0))
-	require.False(t, isVetoed(otherCluster, "stranger", ownTag+1, 0))
-	require.False(t, isVetoed(ownCluster, "validator-1", ownTag+1, 0))
+}
+
+func TestTargetDisregardsFencedReplacementOfItsSource(t *testing.T) {
+	f, tag := newClaimedFixture(t, otherCluster, otherMembers), protocol.GetTag(thirdCluster)
+	f.applyEvent(f.newHandover(f.newClaim(2, ownCluster, runningMembers), finalRetirement))
+	require.False(t, f.applyVeto("validator-1", tag, 2))
+	require.True(t, f.applyVeto("validator-1", tag, 3))
 }
