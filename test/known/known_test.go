@@ -50,6 +50,7 @@ var expectedFailures = map[string]expectedFailure{
 	"single_holder_events.py":          {symptom: `the repaired block has the event 'forged'`},
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"sync_into_gap.py":                 {symptom: `the node waits: .*OfferSnapshot returned REJECT`, isRace: true},
+	"slow_proposals.py":                {symptom: `no block within 100 s`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
 	"stock_export_in_lock.py":          {symptom: `has_resumed=False within 60 s of the move`, isRace: true},
