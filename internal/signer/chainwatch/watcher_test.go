@@ -38,7 +38,11 @@ type recorder struct {
 func (r *recorder) ObserveChain(_ string, observation *lease.Observation) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.last = observation
+	r.last = nil
+	// The watcher updates observation after this call.
+	if observation != nil {
+		r.last = new(*observation)
+	}
 	return false
 }
 
