@@ -78,6 +78,7 @@ func runRecordingReplica(home string) error {
 	environment.Observer = signatureRecorder{file: file}
 	return server.Run(context.Background(), home, environment, server.Options{
 		ReadSecret: func() (keystore.Secret, error) { return keystore.ReadSecret(false) }, VMClockPath: vmClockFile,
+		StateDirectory: server.GetUserStateDirectory(),
 	})
 }
 

@@ -250,6 +250,10 @@ func diagnoseNodes(key KeyReport) Problem {
 	case key.NodeCount == 0:
 		problem.Summary = "no node is connected"
 		problem.Remedy = "Start the node, with a current credential from `haltsafe signer credential issue`."
+	case key.minHeight > 0:
+		problem.Severity = SeverityCritical
+		problem.Summary = fmt.Sprintf("not signing below height %d, because of a pin with --former-height", key.minHeight)
+		problem.Remedy = "Wait for that height, or use a new key. If the chain was not reset, pin its genesis file again."
 	case key.CanSign && key.MayBeIsolated:
 		problem.Summary = "not signing; its nodes see no new block, and reach under a third of the power"
 		problem.Remedy = "They are isolated, or the chain is halted. Check their peers with `haltsafe node status`."

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -28,6 +29,10 @@ func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination fun
 	}
 	if !key.Stock {
 		record, err := mergeRecords(key, a.readStatuses(ctx, key)[key.ID()])
+		// No log holds a stated former height, and a file names no genesis.
+		if minHeight := a.GetRegistry().GetMinimumHeight(key.ID()); minHeight > record.HighWaterMark.Height {
+			record.HighWaterMark, record.LastIssued = chain.Position{Height: minHeight}, nil
+		}
 		return KeyImport{KeySpec: KeySpec{Name: key.Name, ChainID: key.ChainID}, Record: &record}, err
 	}
 	current, err := a.readKeys([]registry.Key{key})

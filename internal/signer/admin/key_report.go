@@ -61,6 +61,8 @@ type KeyReport struct {
 	hasPendingClaim bool
 	awaitsStake     bool
 	isSpare         bool
+	// minHeight is the first height that a stated former height leaves open, or zero once the chain has reached it.
+	minHeight int64
 	// awaitingReplicas have a new or restored log, and have not heard both peers since.
 	awaitingReplicas []string
 	// isSignedAway also covers a claim that only some replicas have signed, but only at its source.
@@ -144,6 +146,13 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	}
 	report.SpareReplicaCount = max(0, min(holderCount-1, liveCount-(len(cluster.Members)/2+1)))
 	return report
+}
+
+func (r *KeyReport) applyMinimumHeight(minHeight int64, statuses []*protocol.KeyStatus) {
+	hasReached := func(status *protocol.KeyStatus) bool { return status.Height >= minHeight }
+	if r.CanSign && !slices.ContainsFunc(statuses, hasReached) {
+		r.minHeight, r.Signing = minHeight, false
+	}
 }
 
 func hasEveryKeyHolder(cluster registry.Cluster, statuses []*protocol.KeyStatus) bool {

@@ -80,13 +80,14 @@ func copyKeys(
 	for _, key := range keys {
 		root, found := source.GetRegistry().TrustRoots[key.ChainID]
 		pinned, isPinned := target.GetRegistry().TrustRoots[key.ChainID]
-		if found && isPinned && isSourceRunning && pinned.GenesisHash != root.GenesisHash {
+		hasOtherGenesis := found && isPinned && pinned.GenesisHash != root.GenesisHash
+		if hasOtherGenesis && isSourceRunning {
 			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and the source %v, "+
 				"so nothing was changed: correct it with `haltsafe signer pin`", pinned.GenesisHash, key.ChainID, root.GenesisHash)
 		}
 		// The target's own record says nothing about the lost cluster's votes.
-		_, isStated := target.GetRegistry().Marks[key.ID()].UnusedHeights[root.GenesisHash]
-		if found && isPinned && pinned.GenesisHash != root.GenesisHash && !isStated {
+		reset := target.GetRegistry().GetLastReset(key)
+		if hasOtherGenesis && (!reset.IsHeightStated || reset.FormerGenesisHash != root.GenesisHash) {
 			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and key %q may have signed for %v, "+
 				"so nothing was changed: recover it to a cluster without a pin of that chain, and run `haltsafe signer pin` there",
 				pinned.GenesisHash, key.ChainID, key.Name, root.GenesisHash)
@@ -96,6 +97,12 @@ func copyKeys(
 			roots.TrustRoots[key.ChainID] = pinned
 		}
 		if mark, found := source.GetRegistry().Marks[key.ID()]; found {
+			// Each cluster counts its own revisions.
+			mark.LastReset = registry.Reset{}
+			if reset := source.GetRegistry().GetLastReset(key); !hasOtherGenesis && reset != (registry.Reset{}) {
+				reset.Revision = pinned.Revision
+				mark.LastReset = reset
+			}
 			roots.Marks[key.ID()] = mark
 		}
 	}

@@ -42,6 +42,9 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 			}
 		}
 		if !found {
+			if options.getUnusedHeight() > 0 {
+				return newUnknownFormerGenesisError(fmt.Sprintf("chain %q", chainID))
+			}
 			return nil
 		}
 		keys := listNativeKeys(current, chainID)
@@ -52,7 +55,7 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 		if err != nil {
 			return err
 		}
-		return next.closeFormerSlots(keys, statuses, existing, root.GenesisHash, options.FormerHeight)
+		return next.closeFormerSlots(current, chainID, statuses, pinned, options)
 	})
 	if err != nil || !mayStopSigning {
 		return err

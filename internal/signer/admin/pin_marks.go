@@ -53,44 +53,101 @@ func (a *Admin) readMarks(
 			return nil, fmt.Errorf("read the log of %s: %w", replica.home.Path, err)
 		}
 		for _, key := range keys {
-			statuses[key.ID()] = append(statuses[key.ID()], cmp.Or(logged[key.ID()], &protocol.KeyStatus{}))
+			status := cmp.Or(logged[key.ID()], &protocol.KeyStatus{})
+			if replica.mayBeEarlierCopy {
+				status.HasFinalMark, status.FormerGenesisHashes = false, nil
+			}
+			statuses[key.ID()] = append(statuses[key.ID()], status)
 		}
 	}
 	return statuses, nil
 }
 
-// closeFormerSlots adds the marks of the keys that a pin of genesisHash takes to another genesis.
-func (c *change) closeFormerSlots(
-	keys []registry.Key, statuses map[protocol.KeyID][]*protocol.KeyStatus,
-	existing registry.TrustRoot, genesisHash chain.Hash, formerHeight *int64,
-) error {
-	var unusedHeight int64
-	if formerHeight != nil && *formerHeight > 0 {
-		if existing.GenesisHash != genesisHash && *formerHeight < existing.Height-1 {
-			return fmt.Errorf("--former-height is %d, but the replicas have verified block %d", *formerHeight, existing.Height-1)
+// getUnusedHeight returns the first height that FormerHeight leaves open, or zero if it closes none.
+func (o PinOptions) getUnusedHeight() int64 {
+	if o.FormerHeight == nil || *o.FormerHeight == 0 {
+		return 0
+	}
+	return *o.FormerHeight + firstUnusedHeightOffset
+}
+
+// A height without its genesis would also silence the keys on the chain that it belongs to.
+func newUnknownFormerGenesisError(subject string) error {
+	return fmt.Errorf("%s: this cluster knows no former genesis for --former-height, so nothing was changed\n"+
+		"pin the former genesis file with --stop-signing, and then repeat this command", subject)
+}
+
+// listReplacedHashes returns the genesis hashes other than pinnedHash that the logs hold, with registryHash as default.
+func listReplacedHashes(statuses []*protocol.KeyStatus, registryHash, pinnedHash chain.Hash) (hashes []chain.Hash) {
+	for _, status := range statuses {
+		if loggedHash := cmp.Or(status.GenesisHash, registryHash); loggedHash != pinnedHash {
+			hashes = append(hashes, loggedHash)
 		}
-		unusedHeight = *formerHeight + firstUnusedHeightOffset
+	}
+	return hashes
+}
+
+func (c *change) matchesMajority(statuses []*protocol.KeyStatus, matches func(*protocol.KeyStatus) bool) bool {
+	matchCount := 0
+	for _, status := range statuses {
+		if matches(status) {
+			matchCount++
+		}
+	}
+	return protocol.IsMajority(matchCount, len(c.Cluster.Members))
+}
+
+// closeFormerSlots adds the marks of the keys that pinned takes to another genesis. A repeated pin applies its
+// FormerHeight to the last such change.
+func (c *change) closeFormerSlots(
+	current *registry.Registry, chainID string, statuses map[protocol.KeyID][]*protocol.KeyStatus,
+	pinned registry.TrustRoot, options PinOptions,
+) error {
+	existing, genesisHash, unusedHeight := current.TrustRoots[chainID], pinned.GenesisHash, options.getUnusedHeight()
+	isRepeated, isStated := existing.GenesisHash == genesisHash, options.FormerHeight != nil
+	if unusedHeight > 0 && !isRepeated && *options.FormerHeight < existing.Height-1 {
+		return fmt.Errorf("--former-height is %d, but the replicas have verified block %d",
+			*options.FormerHeight, existing.Height-1)
 	}
 	var unknownNames []string
-	for _, key := range keys {
-		mark, knownCount := registry.Mark{UnusedHeights: map[chain.Hash]int64{}}, 0
-		for _, status := range statuses[key.ID()] {
-			mark.ProtectionState = mark.Merge(status.WithoutLock())
-			loggedHash := cmp.Or(status.GenesisHash, existing.GenesisHash)
-			if loggedHash != genesisHash {
-				mark.UnusedHeights[loggedHash] = unusedHeight
+	for _, key := range listNativeKeys(current, chainID) {
+		var mark registry.Mark
+		if isRepeated {
+			mark.LastReset = current.GetLastReset(key)
+		} else {
+			mark.LastReset.FormerGenesisHash = existing.GenesisHash
+		}
+		keyStatuses := statuses[key.ID()]
+		replacedHashes := listReplacedHashes(keyStatuses, existing.GenesisHash, genesisHash)
+		if len(replacedHashes) > 0 {
+			if !slices.Contains(replacedHashes, mark.LastReset.FormerGenesisHash) {
+				mark.LastReset = registry.Reset{FormerGenesisHash: replacedHashes[0]}
 			}
-			if loggedHash == genesisHash || status.HasFinalMark || slices.Contains(status.FormerGenesisHashes, genesisHash) {
-				knownCount++
+			for _, status := range keyStatuses {
+				mark.ProtectionState = mark.Merge(status.WithoutLock())
+			}
+			if !isStated && !c.matchesMajority(keyStatuses, func(status *protocol.KeyStatus) bool {
+				loggedHash := cmp.Or(status.GenesisHash, existing.GenesisHash)
+				// A genesis that has a statement was left before. It has run on since, so leaving it again is no undo.
+				_, wasStated := current.Marks[key.ID()].UnusedHeights[loggedHash]
+				isUndo := !wasStated && slices.Contains(status.FormerGenesisHashes, genesisHash)
+				return loggedHash == genesisHash || status.HasFinalMark || isUndo
+			}) {
+				unknownNames = append(unknownNames, key.Name)
 			}
 		}
-		if len(mark.UnusedHeights) == 0 {
+		if mark.LastReset.FormerGenesisHash.IsZero() {
+			hasFinalMark := func(status *protocol.KeyStatus) bool { return status.HasFinalMark }
+			if unusedHeight > 0 && !c.matchesMajority(keyStatuses, hasFinalMark) {
+				return newUnknownFormerGenesisError(fmt.Sprintf("key %q", key.Name))
+			}
 			continue
 		}
-		if formerHeight == nil {
-			mark.UnusedHeights = nil
-			if !protocol.IsMajority(knownCount, len(c.Cluster.Members)) {
-				unknownNames = append(unknownNames, key.Name)
+		mark.LastReset.Revision = pinned.Revision
+		if isStated {
+			mark.LastReset.IsHeightStated, mark.UnusedHeights = true, map[chain.Hash]int64{}
+			for _, hash := range append(replacedHashes, mark.LastReset.FormerGenesisHash) {
+				mark.UnusedHeights[hash] = unusedHeight
 			}
 		}
 		c.Marks[key.ID()] = mark

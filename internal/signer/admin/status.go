@@ -203,6 +203,7 @@ func newStatus(contents *registry.Registry, all replies) Status {
 	for _, key := range contents.ListKeys() {
 		report := newKeyReport(key, cluster, statuses[key.ID()])
 		report.applyActivity(all)
+		report.applyMinimumHeight(contents.GetMinimumHeight(key.ID()), statuses[key.ID()])
 		report.awaitsStake = isUnstaked(statuses[key.ID()]) && slices.ContainsFunc(statuses[key.ID()], awaitsStake)
 		report.isSpare = isSpareKey(contents, report, statuses[key.ID()])
 		report.applyStockNodes(status.Replicas, statuses[key.ID()])

@@ -21,6 +21,8 @@ type stoppedReplica struct {
 	home    *home.Home
 	log     *wal.Log
 	records [][]byte
+	// mayBeEarlierCopy means that the log was not compared with the external marker that the replica itself writes.
+	mayBeEarlierCopy bool
 }
 
 type stoppedReplicas []stoppedReplica
@@ -39,7 +41,10 @@ func (a *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error
 		if err != nil || replicaHome.GetRegistry().Cluster.ID != cluster.ID {
 			break
 		}
-		markerPath, _ := replicaHome.CreateExternalMarker(a.options.StateDirectory) // The replica reports an error.
+		markerPath, hasMarker := replicaHome.FindExternalMarker()
+		if !hasMarker {
+			markerPath, _ = replicaHome.CreateExternalMarker(a.options.StateDirectory) // The replica reports an error.
+		}
 		log, recovery, err := wal.OpenWithMarker(a.options.Environment.FS, replicaHome.Join(home.DataDirectory), markerPath)
 		if err != nil {
 			break
@@ -49,7 +54,7 @@ func (a *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error
 			_ = log.Close()
 			break
 		}
-		stopped = append(stopped, stoppedReplica{replicaHome, log, recovery.Records})
+		stopped = append(stopped, stoppedReplica{replicaHome, log, recovery.Records, !hasMarker})
 	}
 	if len(stopped) < len(cluster.Members) {
 		stopped.unlock()

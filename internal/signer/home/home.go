@@ -10,6 +10,7 @@
 //	config/deployed        exists once a replica has run from elsewhere than beside this home (administrator)
 //	keys/                  encrypted consensus keys (not on a witness)
 //	data/                  protection log (replicas)
+//	marker.json            path of the log's external marker (replicas)
 //	journal/               signatures, missed blocks and commands (replicas)
 package home
 

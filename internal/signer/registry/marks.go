@@ -12,6 +12,39 @@ type Mark struct {
 	protocol.ProtectionState
 	// UnusedHeights has, by genesis hash, the first height that the operator states the key not to have signed for it.
 	UnusedHeights map[chain.Hash]int64 `json:"unused_heights,omitempty"`
+	LastReset     Reset                `json:"last_reset,omitzero"`
+}
+
+// Reset is the change of genesis that took a key to the pinned one.
+type Reset struct {
+	// Revision is that of the TrustRoot for which this holds. Any other pin may have let the former chain continue.
+	Revision          uint64     `json:"revision"`
+	FormerGenesisHash chain.Hash `json:"former_genesis_hash"`
+	// IsHeightStated means that the entry of FormerGenesisHash in Mark.UnusedHeights was stated for this change.
+	IsHeightStated bool `json:"height_stated,omitempty"`
+}
+
+func (r Reset) getRank() uint64 {
+	switch {
+	case r == Reset{}:
+		return 0
+	case r.IsHeightStated:
+		return 2*r.Revision + 2
+	}
+	return 2*r.Revision + 1
+}
+
+// GetLastReset returns the Reset of key that holds for the current pin of its chain, or the zero value.
+func (r *Registry) GetLastReset(key Key) Reset {
+	if reset := r.Marks[key.ID()].LastReset; reset.Revision == r.TrustRoots[key.ChainID].Revision {
+		return reset
+	}
+	return Reset{}
+}
+
+// GetMinimumHeight is Mark.GetMinimumHeight for the pinned genesis of the key with id.
+func (r *Registry) GetMinimumHeight(id protocol.KeyID) int64 {
+	return r.Marks[id].GetMinimumHeight(r.TrustRoots[r.Keys[id].ChainID].GenesisHash)
 }
 
 // GetMinimumHeight returns the first height that the statements leave to the chain with genesisHash. That chain's own
@@ -29,12 +62,16 @@ func mergeMarks(merged, own, other map[protocol.KeyID]Mark) (changed bool) {
 	maps.Copy(merged, own)
 	for id, mark := range other {
 		existing := own[id]
-		result := Mark{mark.Merge(existing.ProtectionState), map[chain.Hash]int64{}}
+		result := Mark{mark.Merge(existing.ProtectionState), map[chain.Hash]int64{}, existing.LastReset}
+		if compareVersions(mark.LastReset, existing.LastReset, Reset.getRank) > 0 {
+			result.LastReset = mark.LastReset
+		}
 		maps.Copy(result.UnusedHeights, existing.UnusedHeights)
 		for hash, height := range mark.UnusedHeights {
 			result.UnusedHeights[hash] = max(height, existing.UnusedHeights[hash])
 		}
-		if result.ProtectionState != existing.ProtectionState || !maps.Equal(result.UnusedHeights, existing.UnusedHeights) {
+		if result.ProtectionState != existing.ProtectionState || result.LastReset != existing.LastReset ||
+			!maps.Equal(result.UnusedHeights, existing.UnusedHeights) {
 			merged[id], changed = result, true
 		}
 	}

@@ -101,7 +101,7 @@ type durableState struct {
 	awaitedPeers uint32
 	// retiredBelow disables the groups of lower sequence numbers.
 	retiredBelow uint64
-	// foreignHeight is the first height of the last known claim of another cluster, or zero.
+	// foreignHeight is the first height of the last known claim of another cluster, or that of an imported mark, or zero.
 	foreignHeight int64
 	genesisHash   chain.Hash
 	// machines has this replica's first identity and, until a claim lists machines, those of its unfenced peers.

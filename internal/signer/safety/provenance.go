@@ -74,6 +74,8 @@ func (e Initialized) apply(k *KeyState) error {
 	if e.History != nil {
 		k.record.merge(*e.History)
 		k.latest.raiseEpochMark(e.History.HighWaterMark)
+		// Another signer's mark does not show that the key has returned.
+		k.foreignHeight = max(k.foreignHeight, e.History.HighWaterMark.Height)
 	}
 	k.save()
 	// A replayed command names processes that no longer run.

@@ -43,6 +43,17 @@ func TestMarkIsNotFinalUntilKeyHasReturned(t *testing.T) {
 	}
 }
 
+func TestImportedMarkDoesNotShowThatKeyHasReturned(t *testing.T) {
+	f := newFixture(t)
+	f.commitBlock(f.newClaim(1, otherCluster, restartedMembers))
+	f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{
+		Members: make([]chain.ClaimMember, 3), History: &protocol.ProtectionState{HighWaterMark: atHeight(20)},
+	}})
+	stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
+	require.NoError(t, stopped.ReplayState(f.ToProto()))
+	require.False(t, stopped.HasFinalMark(false))
+}
+
 func TestFormerIdentityIsNoMove(t *testing.T) {
 	require.True(t, (&safety.Process{Member: runningMembers[0]}).HasIdentity(runningMembers[0].Identity))
 	f := newFixture(t)

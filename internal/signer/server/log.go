@@ -38,6 +38,11 @@ func openLog(
 	deadline := time.Now().Add(lockTimeout)
 	for {
 		log, recovery, err := wal.OpenWithMarker(environment.FS, replicaHome.Join(home.DataDirectory), markerPath)
+		if err == nil {
+			if err := replicaHome.RecordExternalMarker(markerPath); err != nil {
+				environment.Logger.Warn("cannot record the path of the external marker", "error", err)
+			}
+		}
 		if !errors.Is(err, wal.ErrLocked) || time.Now().After(deadline) || ctx.Err() != nil {
 			return log, recovery, err
 		}

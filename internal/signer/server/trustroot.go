@@ -27,8 +27,7 @@ func configureTrustRoots(config *replication.Config, contents *registry.Registry
 func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID string) {
 	marks := map[protocol.KeyID]replication.MinimumMark{}
 	for id, mark := range contents.Marks {
-		minHeight := mark.GetMinimumHeight(contents.TrustRoots[contents.Keys[id].ChainID].GenesisHash)
-		marks[id] = replication.MinimumMark{ProtectionState: mark.ProtectionState, MinHeight: minHeight}
+		marks[id] = replication.MinimumMark{ProtectionState: mark.ProtectionState, MinHeight: contents.GetMinimumHeight(id)}
 	}
 	s.replica.SetMinimumMarks(marks)
 	current := s.replica.GetTrustRoots()

@@ -1,0 +1,92 @@
+//go:build integration
+
+package admin_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	writeDraft = `sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json`
+	pinDraft   = "haltsafe signer pin --genesis draft.json --stop-signing --home "
+)
+
+// requireClosedHeights starts the new chain, and expects "main" to close and export the heights below minHeight.
+func (d *deployment) requireClosedHeights(minHeight int) {
+	d.start("outsider", "primary")
+	d.waitForOutput("haltsafe key export validator --home $ADMIN --format haltsafe --state-file state.json && echo done",
+		"done$")
+	require.Equal(d.t, fmt.Sprint(minHeight), d.Run("jq '[.. | .height? | values | tonumber] | max' state.json"))
+	d.waitForStatus(fmt.Sprintf(`(?s)^0 of 1 keys signing.*not signing below height %d`, minHeight))
+}
+
+func TestExportAndStatusIncludeFormerHeight(t *testing.T) {
+	d, _ := stopChainForReset(t)
+	d.Run(pinReset + "$ADMIN --former-height 5000")
+	d.requireClosedHeights(5002)
+}
+
+func TestRepeatedPinRaisesFormerHeight(t *testing.T) {
+	d, lastHeight := stopChainForReset(t)
+	d.stop("main/a")
+	d.Run("rm -r main/a/data")
+	d.start("main/a")
+	d.Run(pinReset + "$ADMIN --former-height 20")
+	d.stop("main/a")
+	d.start("main/a")
+	d.waitForStatus("validator")
+	d.runf("%s$ADMIN --former-height %d", pinReset, lastHeight)
+	d.start("outsider", "primary")
+	d.waitForPrecommit()
+	d.requireNoDoubleSignature()
+	d.requireFailure(pinReset+"$NEW_ADMIN --former-height 20", "knows no former genesis")
+}
+
+func TestPostponedResetNeedsNewFormerHeight(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.Run(writeDraft + "; haltsafe key migrate --home $ADMIN --to $NEW_ADMIN --prepare")
+	for _, pin := range []string{pinDraft + "$NEW_ADMIN --former-height 5000", pinReset + "$NEW_ADMIN"} {
+		d.Run(pin)
+		d.stop("next/a")
+		d.start("next/a")
+		d.waitForOutput("haltsafe signer status --home $NEW_ADMIN --json | jq .replicas[0].reachable", "^true")
+	}
+	d.requireFailure(pinDraft+"$NEW_ADMIN", "--former-height HEIGHT")
+	d.Run(pinDraft + "$NEW_ADMIN --former-height 6000")
+	d.stop("main/a")
+	d.Run(recoverFromAdmin + "$NEW_ADMIN --prepare")
+}
+
+func TestRecoveryIgnoresFormerHeightOfUndonePin(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.Run(writeDraft + "; " + pinDraft + "$ADMIN --former-height 5000")
+	d.Run(pinReset + "$ADMIN")
+	d.waitForPrecommit()
+	d.Run(migrateToNext + `
+		haltsafe signer backup --home $NEW_ADMIN --output next.zip
+		haltsafe key remove validator --home $ADMIN --yes --backup next.zip`)
+	d.stop("next/a")
+	d.Run(pinDraft + "$ADMIN")
+	d.requireFailure("haltsafe signer recover --home $NEW_ADMIN --to $ADMIN --prepare", "may have signed for")
+}
+
+func TestOfflinePinDoesNotTrustEarlierHome(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.waitForHeight(40)
+	d.stop("main/a")
+	d.Run("mv main/a backup; cp -a backup main/a")
+	d.start("main/a")
+	d.waitForPrecommit()
+	d.stop("main/a")
+	d.Run(writeDraft + "; mv main/a latest; mv backup main/a; ln -s main current")
+	const otherEnvironment = "XDG_STATE_HOME=$PWD/other-state "
+	d.requireFailure(otherEnvironment+pinDraft+"$ADMIN", "connection refused")
+	d.requireFailure(pinDraft+"current/admin", "connection refused")
+	d.requireFailure("rm main/a/marker.json; "+otherEnvironment+pinDraft+"$ADMIN", "--former-height HEIGHT")
+	d.Run("rm -r main/a; mv latest main/a; " + otherEnvironment + pinDraft + "current/admin")
+}
