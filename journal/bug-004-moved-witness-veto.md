@@ -13,3 +13,5 @@ anyway, as attesters.
 **Tests:** `TestMovedWitnessVetoesItsOldMachine`.
 
 `TestMovedWitnessVetoesItsFormerMachine` runs the real binary.
+It failed in about one run of three: the former witness can displace the moved one first, and then rightly wins with the higher nonce.
+The test now repeats the statement in that case.

@@ -5,6 +5,7 @@ package admin_test
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,10 +73,24 @@ func TestMovedWitnessVetoesItsFormerMachine(t *testing.T) {
 	d.Start("moved-a", "haltsafe signer start --home moved/a")
 	d.Start("moved-w", "haltsafe signer start --home moved/w")
 	d.waitForStatus(`(?s)fenced on a, w.*confirm-moved`)
-	d.Run("haltsafe signer confirm-moved --home $ADMIN")
-	d.waitForOutput("cat logs/*-moved-w", "halt proof at")
-
 	d.runf("sed -i s/%s:26680/%[1]s:26681/ nodes/standby/config/signers/main.toml", former.host)
-	d.start("main/w", "standby")
-	d.waitForOutput("cat logs/*-main-w", "event=vetoed")
+	const getLastEvent = "grep -h event= logs/*-moved-w | tail -1"
+
+	// The former witness can displace the moved one at replica a before any veto. Both are then fenced, and the higher
+	// random nonce wins. If that is the former's, the operator stops it and repeats the statement.
+	const maxAttemptCount = 30
+	for attemptCount := 1; attemptCount <= maxAttemptCount; attemptCount++ {
+		d.Run("haltsafe signer confirm-moved --home $ADMIN")
+		d.waitForOutput(getLastEvent, "halt proof at")
+		d.start("main/w", "standby")
+		d.waitForOutput("cat logs/*-main-w; "+getLastEvent, "another process is running with the identity")
+		if _, err := d.Try("grep event=vetoed logs/*-main-w"); err == nil {
+			return
+		}
+		d.logf("the former witness won attempt %d", attemptCount)
+		displacementCount := strings.Count(d.Run("cat logs/*-moved-w"), "registered a later incarnation")
+		require.GreaterOrEqual(t, displacementCount, attemptCount, "the moved witness lost without being displaced")
+		d.stop("main/w", "standby")
+	}
+	t.Fatalf("the moved witness sent no veto in %d attempts", maxAttemptCount)
 }
