@@ -13,5 +13,6 @@ anyway, as attesters.
 **Tests:** `TestMovedWitnessVetoesItsOldMachine`.
 
 `TestMovedWitnessVetoesItsFormerMachine` runs the real binary.
-It failed in about one run of three: the former witness can displace the moved one first, and then rightly wins with the higher nonce.
-The test now repeats the statement in that case.
+Its first version failed once in CI, because the former witness could reach the moved key holder and displace the moved witness before any
+veto. Both were then fenced, and the higher random nonce won, which is safe. With that order forced, the former witness won 5 of 10 runs.
+The test now blocks that connection, and still fails without the fix. `TestOneWitnessIsVetoedAfterDisplacement` covers the other order.
