@@ -52,6 +52,9 @@ func (n *node) startConsensus() {
 		n.completeView(view)
 		return nil
 	})
+	if n.signer != nil {
+		n.startTask(n.monitorSigner)
+	}
 }
 
 // completeView reads a view again whose block or previous state was damaged at the start, until catch-up has repaired

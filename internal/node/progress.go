@@ -11,6 +11,9 @@ import (
 // clockCheckInterval is how soon the wait for genesis_time notices a corrected wall clock.
 const clockCheckInterval = time.Second
 
+// signerCheckInterval is how soon the node's statement follows a change in its signer's responsiveness.
+const signerCheckInterval = 250 * time.Millisecond
+
 // waitForGenesisTime returns false if the node stops first.
 func (n *node) waitForGenesisTime() bool {
 	if problem := n.describeGenesisWait(); problem != "" {
@@ -51,11 +54,26 @@ func (n *node) readCondition() core.Condition {
 		condition.IsSignerReady = n.signer.GetStatus().Ready
 		majority := n.signer.GetMajorityView()
 		condition.IsSignerConnected = n.signer.HasConnectedMajority()
+		condition.IsSignerUnresponsive = n.signer.IsUnresponsive()
+		n.isSignerUnresponsive = condition.IsSignerUnresponsive
 		condition.IsSignerRestored = !majority.IsIntact
 		condition.Record = majority.Record
 		condition.RecordAge = majority.RecordAge
 	}
 	return condition
+}
+
+// monitorSigner sends a tick when the signer's responsiveness changes. The driver's own ticks can be over a block
+// interval apart, and each statement that the key can vote keeps the commit gates open.
+func (n *node) monitorSigner() error {
+	for platform.Sleep(n.ctx, signerCheckInterval) {
+		n.runLocked(func() {
+			if n.signer.IsUnresponsive() != n.isSignerUnresponsive {
+				n.enqueueTick()
+			}
+		})
+	}
+	return nil
 }
 
 // enqueueTick requires the mutex.

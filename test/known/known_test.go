@@ -41,6 +41,7 @@ var expectedFailures = map[string]expectedFailure{
 	"released_store_memory.py":         {symptom: `the peak memory is \d+ MiB`},
 	"rotation_at_bare_quorum.py":       {symptom: `the chain halted until the fourth validator returned`},
 	"silent_replica.py":                {symptom: `with a and w running, the key missed heights`, isRace: true},
+	"signer_outage.py":                 {symptom: `block \d+ was applied .* s into the signer.s outage`, isRace: true},
 	"slash_of_later_stake.py":          {symptom: `the unbonding is 4750000 after the slash`},
 	"stock_copy_of_earlier_release.py": {symptom: `votes with two timestamps: `, isRace: true},
 	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},

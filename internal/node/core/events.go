@@ -27,6 +27,8 @@ type Condition struct {
 	IsCatchingUp bool
 	// IsSignerReady is set while the signer can sign, and IsSignerConnected while a majority is connected.
 	IsSignerReady, IsSignerConnected bool
+	// IsSignerUnresponsive is set while heartbeats are overdue on connections that have not timed out yet.
+	IsSignerUnresponsive bool
 	// IsSignerRestored is set while the signer's record may lack signatures, because its log was lost or copied.
 	IsSignerRestored bool
 	// RecordAge is the time since the start of the latest read that a majority of the signer has answered. Record, if

@@ -75,7 +75,7 @@ func (d *Driver) updateOwnStatement() {
 	canSign := d.condition.IsSignerReady || d.condition.IsSignerConnected && !d.halt.isLive(d.now)
 	statement := Statement{
 		Validator: d.ownStatement.Validator, Height: d.state.Height, PrecommitBound: UnknownBound,
-		CanVote: canSign && !d.condition.IsCatchingUp && !d.isAtHaltHeight(),
+		CanVote: canSign && !d.condition.IsSignerUnresponsive && !d.condition.IsCatchingUp && !d.isAtHaltHeight(),
 	}
 	expiry := d.getInferenceExpiry()
 	if d.key.readTime >= d.halt.commitTime {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
 // GetMajorityView returns what the node knows from a majority of its signer.
@@ -22,9 +23,26 @@ func (c *Client) RequestRecord() { c.applyFromNode(c.session.RequestRecord) }
 func (c *Client) HasConnectedMajority() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.hasMajority(func(*transport.Connection) bool { return true })
+}
+
+// IsUnresponsive reports whether a connected replica's heartbeat is overdue, and no cluster has a responsive majority.
+func (c *Client) IsUnresponsive() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, link := range c.links {
+		if link.connection != nil && link.connection.IsUnresponsive() {
+			return !c.hasMajority(func(connection *transport.Connection) bool { return !connection.IsUnresponsive() })
+		}
+	}
+	return false
+}
+
+// hasMajority reports whether the connections that satisfy matches are a cluster's majority. It requires the mutex.
+func (c *Client) hasMajority(matches func(*transport.Connection) bool) bool {
 	connectedCounts := map[string]int{}
 	for _, link := range c.links {
-		if link.connection != nil {
+		if link.connection != nil && matches(link.connection) {
 			connectedCounts[link.path]++
 			if protocol.IsMajority(connectedCounts[link.path], len(link.current.credential.Replicas)) {
 				return true

@@ -34,6 +34,8 @@ const (
 	// silenceTimeout closes a connection that has delivered no byte, not even a heartbeat.
 	silenceTimeout      = 3500 * time.Millisecond
 	maxSilenceExtension = 2 * silenceTimeout
+	// pingTimeout is how long, beyond two round trips, a heartbeat may be unanswered before IsUnresponsive reports it.
+	pingTimeout = 500 * time.Millisecond
 	// deadlineSlack spares a busy connection a timer update per read.
 	deadlineSlack = 100 * time.Millisecond
 	// refusalTimeout is how long the remote end has to read a refusal.
@@ -72,6 +74,8 @@ type Connection struct {
 	roundTrip, minRoundTrip             atomic.Int64
 	// queueDelay is the shorter of the last two round trips, less the distance.
 	queueDelay atomic.Int64
+	// pendingPingTime is the time since opened of the first ping after the last received frame, or zero.
+	pendingPingTime atomic.Int64
 	// connectDuration is the round trip of the TCP handshake at the end that dialed.
 	connectDuration time.Duration
 	overload        atomic.Pointer[overload.Monitor]
@@ -129,6 +133,12 @@ func (c *Connection) MinRoundTrip() time.Duration {
 
 // GetQueueDelay returns how long the latest heartbeats have waited in queues. It is zero at the end that accepted.
 func (c *Connection) GetQueueDelay() time.Duration { return time.Duration(c.queueDelay.Load()) }
+
+// IsUnresponsive reports whether a heartbeat is overdue, which shows a lost remote end before silenceTimeout does.
+func (c *Connection) IsUnresponsive() bool {
+	pingTime := time.Duration(c.pendingPingTime.Load())
+	return pingTime != 0 && time.Since(c.opened)-pingTime > pingTimeout+2*c.RoundTrip()+c.overload.Load().GetDelay()
+}
 
 // Send queues a copy of payload. Frames that are queued together share one write. If the remote end
 // falls behind by two frames of the maximum size, the connection closes.
@@ -206,7 +216,9 @@ func (c *Connection) takeQueue() []byte {
 
 // sendPing reports a round trip of at least extension, so that the remote end waits that much longer for the next ping.
 func (c *Connection) sendPing(extension time.Duration) {
-	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(c.opened)))
+	now := time.Since(c.opened)
+	c.pendingPingTime.CompareAndSwap(0, int64(now))
+	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(now))
 	c.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(max(c.RoundTrip(), extension))))
 }
 
@@ -269,9 +281,11 @@ func (c *Connection) Serve(ctx context.Context, handle func([]Frame) error) erro
 func (c *Connection) readBatch(reader *bufio.Reader, frames []Frame) ([]Frame, error) {
 	for len(frames) == 0 || len(frames) < maxBatchFrameCount && hasBufferedFrame(reader) {
 		frame, err := readFrame(reader, c.maxFrameSize)
-		switch {
-		case err != nil:
+		if err != nil {
 			return frames, err
+		}
+		c.pendingPingTime.Store(0)
+		switch {
 		case frame.Kind == kindRefusal:
 			return frames, &RefusalError{Reason: string(frame.Payload)}
 		case frame.Kind == kindPing && len(frame.Payload) == pingSize:
