@@ -37,6 +37,7 @@ var expectedFailures = map[string]expectedFailure{
 
 	"many_certificates.py":             {symptom: `the peak memory is \d+ MiB`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
+	"home_without_marker.py":           {symptom: `the record is intact, expected restored`},
 	"expired_root_after_pruning.py":    {symptom: `no signature within 30 s; .* a pin: True`, isRace: true},
 	"released_store_memory.py":         {symptom: `the peak memory is \d+ MiB`},
 	"rotation_at_bare_quorum.py":       {symptom: `the chain halted until the fourth validator returned`},
