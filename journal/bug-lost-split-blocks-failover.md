@@ -10,3 +10,6 @@ refused that slot, and a chain that needed the key stayed halted.
 **Fix:** It also asks after its own has lost, and replaces that with one that a majority holds.
 
 **Test:** `signer/lease` `TestLoserOfSplitSlotReturnsTheWinningVote`.
+
+**Open** if the loser is the first key holder (`test/known/stock_lost_split.py`): there this fix [signed twice](bug-adopted-vote-is-not-logged.md),
+and was undone. That replica needs the winner in its log, or the other key holder's word that it has logged the vote as issued.

@@ -64,7 +64,7 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 	}
 	key.notePeerLock(vote.Lock)
 	entry := key.FindEntry(vote.Position)
-	mayHaveLost := key.Stock && entry != nil && !entry.IsIssued() && entry.SignPayload != vote.SignPayload
+	mayHaveLost := entry != nil && !entry.IsIssued() && entry.SignPayload != vote.SignPayload && r.mayReplaceLostVote(key)
 	switch {
 	case vote.Query:
 		r.answerQuery(peer, key, entry, vote)

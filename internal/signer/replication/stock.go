@@ -127,6 +127,15 @@ func (r *Replica) retryDeferred(key *keyState) {
 	}
 }
 
+// mayReplaceLostVote reports whether this replica may sign the winner of a split slot while its log has the loser. The
+// first key holder may not, since lease.Logs.ChooseVote prefers its logged vote. If another one has lost, the first
+// holds the winner, and could itself release it without a write.
+func (r *Replica) mayReplaceLostVote(key *keyState) bool {
+	return key.Stock && r.config.Index != r.getFirstKeyHolder()
+}
+
+func (r *Replica) getFirstKeyHolder() int { return slices.Index(r.config.Witnesses[:], false) }
+
 type writeState uint8
 
 const (
@@ -138,7 +147,7 @@ const (
 // prepareRelease reports whether the key holders' logs show, without the witness's, that the issued entry has won
 // its slot. Otherwise it logs that, and the signature is released after the write. See lease.Logs.ChooseVote.
 func (r stockPolicy) prepareRelease(key *keyState, entry *safety.Entry) bool {
-	slot, firstKeyHolder := getSlot(entry), slices.Index(r.config.Witnesses[:], false)
+	slot, firstKeyHolder := getSlot(entry), r.getFirstKeyHolder()
 	isOwnVote := entry.IsHeldBy(r.config.Index) && !entry.GetBallot().IsReplicated()
 	if !isOwnVote || entry.IsHeldBy(firstKeyHolder) || slot.issueWrite == writeDurable {
 		return true

@@ -44,6 +44,8 @@ type stockKeyState struct {
 	isChainIndependent bool
 	// peerLock is the highest that a refusal or a split slot has shown.
 	peerLock protocol.Lock
+	// joinLocks has, by replica index, the lock in the last reply to a Join.
+	joinLocks [protocol.MaxReplicas]protocol.Lock
 	// deferred holds the requests of the passive nodes.
 	deferred []*request
 }

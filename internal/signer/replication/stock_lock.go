@@ -12,12 +12,21 @@ func (k *keyState) notePeerLock(lock protocol.Lock) {
 	}
 }
 
-// getStockLock ignores the lock of a peer whose precommit has lost its slot.
-func (k *keyState) getStockLock() protocol.Lock {
-	lock, peerLock := k.GetProtectionState().Lock, k.peerLock
-	entry := k.FindEntry(chain.Position{Height: peerLock.Height, Round: peerLock.Round, Step: chain.StepPrecommit})
-	if peerLock.IsAbove(lock) && (entry == nil || !entry.IsIssued()) {
-		return peerLock
+// noteJoinLock takes the lock from a peer's reply, because a new epoch, unlike a peer proof, merges no records.
+func (k *keyState) noteJoinLock(peerIndex int, lock protocol.Lock) {
+	if k.Stock && !lock.Block.IsNil() && lock.Block.Validate() == nil {
+		k.joinLocks[peerIndex] = lock
+	}
+}
+
+// getStockLock includes the lock of a peer whose precommit has lost its slot, since that peer enforces it. A polka has
+// preceded that precommit too, so a prevote for its block is safe.
+func (q *request) getStockLock() protocol.Lock {
+	lock := q.key.GetProtectionState().Lock
+	for _, peerLock := range append(q.key.joinLocks[:], q.key.peerLock) {
+		if peerLock.Height == q.Height && peerLock.Round < q.Round && peerLock.IsAbove(lock) {
+			lock = peerLock
+		}
 	}
 	return lock
 }
@@ -38,7 +47,7 @@ func (k *keyState) hasMissedLock(request *protocol.AcceptRequest) bool {
 // getKnownLockRound returns the ProofOfLockRound of a stock request: the round of the lock that applyLock has
 // considered, or -1.
 func (q *request) getKnownLockRound() int32 {
-	if lock := q.key.getStockLock(); q.Step == chain.StepPrevote && lock.Height == q.Height {
+	if lock := q.getStockLock(); q.Step == chain.StepPrevote && lock.Height == q.Height {
 		return lock.Round
 	}
 	return -1
@@ -47,7 +56,7 @@ func (q *request) getKnownLockRound() int32 {
 // applyLock returns the message to sign. A node that may not ignore the key's lock gets a prevote for the locked block.
 // A refusal would halt a chain that needs the vote, and up to v0.38 a polka for nil unlocks the other nodes.
 func (q *request) applyLock() chain.Message {
-	message, lock := q.Message, q.key.getStockLock()
+	message, lock := q.Message, q.getStockLock()
 	if q.key.breaksLock(&q.AcceptRequest, lock) {
 		message.Block = lock.Block
 		if burn := q.key.GetProtectionState().FencedRounds; burn.LockUnknown && burn.Height == q.Height {
