@@ -54,6 +54,8 @@ var expectedFailures = map[string]expectedFailure{
 	"sync_into_gap.py":                 {symptom: `the node waits: .*OfferSnapshot returned REJECT`, isRace: true},
 	"slow_proposals.py":                {symptom: `no block within 100 s`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
+	"stock_lost_split.py":              {symptom: `no block \d+ in 45 s`, isRace: true},
+	"stock_refused_prevote.py":         {symptom: `the key prevoted against its precommit`, isRace: true},
 	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
 	"stock_export_in_lock.py":          {symptom: `has_resumed=False within 60 s of the move`, isRace: true},
 	"stock_partitioned_upgrade.py":     {symptom: `is_stopped=True without another signer`, isRace: true},
