@@ -6,9 +6,14 @@
 
 **Causes:** A new epoch passed on no lock. And a refusal is not logged, so a peer proof or a resume completes the refused vote.
 
-**Fix:** Only of the first. A replica applies the locks in its peers' replies to a Join.
+**Fix:** A replica applies the locks in its peers' replies to a Join. A recorded prevote keeps its slot, since it may have been released,
+but one that conflicts with a lock is issued only if a peer has issued it, a replica has checked it against that lock, an exempt node
+requests it, or an RPC shows a later polka. Acknowledgements carry the lock, so the signing replica knows those of its majority.
+A migration, whose target takes carried votes as issued, omits such a prevote, or refuses if the chain may need it.
+A check at acceptance was rejected: a recorded vote does not name its node, so it would also close the slot of a legitimate prevote.
 
-**Test:** `TestResumeKeepsLockOfPeers`, in `signer/lease` and in `test/stock`.
+**Test:** `TestResumeKeepsLockOfPeers`, in `signer/lease` and in `test/stock`. `signer/lease/recorded_prevote_test.go`.
+`test/stock` `TestPeerProofCompletesNoRefusedPrevote` and `TestMigrationCarriesNoRefusedPrevote`.
 
-**Open:** The second, for a replica that accepts the prevote while it is cut off (`test/known/stock_refused_prevote.py`). A recorded vote
-does not name its node, so a lock check there would also refuse the signed prevote of a node that had seen a later polka, and halt the chain.
+**Cost:** A chain that needs a withheld prevote halts until the key moves to a key file, whose export signs it. That includes a locked
+node's legitimate prevote for nil, if all replicas restart before one has logged it as issued.

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
@@ -15,6 +17,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 // pausableWriter blocks while its mutex is locked.
@@ -45,50 +48,117 @@ func forwardConnections(listener net.Listener, address string, mutex *sync.RWMut
 	}
 }
 
-// splitPrecommit returns the node of the key holder at loserIndex, and the precommit that has won against its own.
-func splitPrecommit(t *testing.T, loserIndex int) (*probe, *cmtproto.Vote) {
-	n := &mockNetwork{network: newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 0)}
+// proxiedNetwork has a proxy in front of each replica.
+type proxiedNetwork struct {
+	*mockNetwork
+	listeners [3]net.Listener
+	mutexes   [3]sync.RWMutex
+}
+
+func (n *proxiedNetwork) getAddress(port int) string { return fmt.Sprint(n.GetHost(0), ":", port) }
+
+func (n *proxiedNetwork) startProxy(index int) {
+	listener, err := net.Listen("tcp", n.getAddress(26680+index))
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { _ = listener.Close() })
+	go forwardConnections(listener, n.getAddress(26600+index), &n.mutexes[index])
+	n.listeners[index] = listener
+}
+
+func (n *proxiedNetwork) startProxiedReplica(index int) {
+	home := "cluster/" + replicaNames[index]
+	n.killReplica[home] = n.Start("proxied", "haltsafe signer start --home "+home+" --listen "+n.getAddress(26600+index))
+}
+
+func newProxiedNetwork(t *testing.T) *proxiedNetwork {
+	n := &proxiedNetwork{mockNetwork: &mockNetwork{network: newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 0)}}
 	n.killReplicas(replicaNames...)
-	var listeners [3]net.Listener
-	var mutexes [3]sync.RWMutex
-	getAddress := func(port int) string { return fmt.Sprint(n.GetHost(0), ":", port) }
-	startReplica := func(index int) {
-		home := "cluster/" + replicaNames[index]
-		n.killReplica[home] = n.Start("proxied", "haltsafe signer start --home "+home+" --listen "+getAddress(26600+index))
-	}
-	for index := range listeners {
-		listener, err := net.Listen("tcp", getAddress(26680+index))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = listener.Close() })
-		go forwardConnections(listener, getAddress(26600+index), &mutexes[index])
-		listeners[index] = listener
-		startReplica(index)
+	for index := range n.listeners {
+		n.startProxy(index)
+		n.startProxiedReplica(index)
 	}
 	n.waitForReplicas("cluster")
 	n.generateKey("validator")
+	return n
+}
+
+// missPrecommit disconnects the key holder at loserIndex, which accepts the vote of requestRival while its peers sign
+// a precommit. It returns that key holder's node, and the precommit.
+func (n *proxiedNetwork) missPrecommit(
+	loserIndex int, requestRival func(*probe) *cmtproto.Vote,
+) (*probe, *cmtproto.Vote) {
+	t := n.t
 	primary := n.attachProbe("cluster", replicaNames[1-loserIndex], "")
 	standby := n.attachProbe("cluster", replicaNames[loserIndex], "")
 
 	// From now on, all of the loser's connections pass through its own proxy.
-	require.NoError(t, listeners[1-loserIndex].Close())
-	require.NoError(t, listeners[2].Close())
+	require.NoError(t, n.listeners[1-loserIndex].Close())
+	require.NoError(t, n.listeners[2].Close())
 	n.killReplicas(replicaNames[loserIndex])
-	startReplica(loserIndex)
+	n.startProxiedReplica(loserIndex)
 	standby.waitForSigner()
 	for _, node := range []*probe{standby, primary} {
 		require.NotNil(t, node.requestVote(cmtproto.PrevoteType, 5, 0, blockX))
 	}
 	// The standby is active, so the loser accepts its vote while the primary waits to take over.
-	mutexes[loserIndex].Lock()
+	n.mutexes[loserIndex].Lock()
 	rivals := make(chan *cmtproto.Vote, 1)
-	go func() { rivals <- standby.requestVote(cmtproto.PrecommitType, 5, 0, chain.BlockID{}) }()
+	go func() { rivals <- requestRival(standby) }()
 	precommit := primary.requestVote(cmtproto.PrecommitType, 5, 0, blockX)
-	mutexes[loserIndex].Unlock()
+	n.mutexes[loserIndex].Unlock()
 	require.NotNil(t, precommit)
 	require.Nil(t, <-rivals)
 	standby.waitForSigner()
-	require.Nil(t, standby.requestVote(cmtproto.PrecommitType, 5, 0, chain.BlockID{}))
+	require.Nil(t, requestRival(standby))
 	return standby, precommit
+}
+
+// splitPrecommit returns the node of the key holder at loserIndex, and the precommit that has won against its own.
+func splitPrecommit(t *testing.T, loserIndex int) (*probe, *cmtproto.Vote) {
+	return newProxiedNetwork(t).missPrecommit(loserIndex, func(node *probe) *cmtproto.Vote {
+		return node.requestVote(cmtproto.PrecommitType, 5, 0, chain.BlockID{})
+	})
+}
+
+func requestRivalPrevote(node *probe) *cmtproto.Vote {
+	return node.requestVote(cmtproto.PrevoteType, 5, 1, blockY)
+}
+
+func TestMigrationCarriesNoRefusedPrevote(t *testing.T) {
+	t.Parallel()
+	n := newProxiedNetwork(t)
+	n.missPrecommit(1, requestRivalPrevote)
+	n.startProxy(0)
+	n.startProxy(2)
+	n.startCluster("next")
+	n.requireFailure(migrateScript, "is unsigned and conflicts with its lock")
+	n.Run(exportScript + "cluster/admin")
+}
+
+func TestPeerProofCompletesNoRefusedPrevote(t *testing.T) {
+	t.Parallel()
+	n := newProxiedNetwork(t)
+	standby, _ := n.missPrecommit(1, requestRivalPrevote)
+	n.startProxy(0)
+	n.startProxy(2)
+	n.killReplicas("w")
+	n.startProxiedReplica(2)
+	shell.WaitUntil(t, "the status explains the refusal", func() bool {
+		require.Nil(t, requestRivalPrevote(standby), "the key has prevoted against its lock")
+		status, _ := n.Try("haltsafe signer status --home cluster/admin") // fails unless it is ready
+		return strings.Contains(status, "a polka that justifies")
+	})
+	shell.WaitUntil(t, "the witness has a peer proof", func() bool {
+		status := n.getClusterStatus("cluster")
+		_, isFenced := status.Keys[0].Fences["w"]
+		return status.Replicas[2].Reachable && !isFenced
+	})
+	for range 10 {
+		require.Nil(t, requestRivalPrevote(standby), "the key has prevoted against its lock")
+		time.Sleep(100 * time.Millisecond) // the interval between two forwards of a vote
+	}
+	standby.waitForSigner()
+	standby.requireLockedPrevote(2, blockY)
 }
 
 func TestFirstKeyHolderSignsNoRivalOfItsLoggedVote(t *testing.T) {

@@ -214,11 +214,30 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 	}
 	logs := collectLogs(statuses)
 	for _, slot := range logs.ListRecentSlots(record.HighWaterMark.Height) {
-		if vote, found := logs.ChooseVote(slot); found && slot != record.HighWaterMark {
-			export.EarlierVotes = append(export.EarlierVotes, vote.Message)
+		vote, found := logs.ChooseVote(slot)
+		// The target cluster takes every carried vote as issued. A key file has no lock.
+		isWithheld := found && !destination.IsZero() && isUnissuedAgainstLock(vote, record.Lock)
+		isNotNeeded := func(status *protocol.KeyStatus) bool {
+			return status.IsChainIndependent || status.Lease.View.Height >= slot.Height
+		}
+		switch {
+		case slot != record.HighWaterMark:
+			if found && !isWithheld {
+				export.EarlierVotes = append(export.EarlierVotes, vote.Message)
+			}
+		case isWithheld && slices.ContainsFunc(statuses, isNotNeeded):
+			export.LastIssued = nil
+		case isWithheld:
+			return nil, fmt.Errorf("key %q cannot migrate while its last vote, %v, is unsigned and conflicts with its lock: %s",
+				key.Name, vote.Message, describeRetirementRemedy(key))
 		}
 	}
 	return export, nil
+}
+
+func isUnissuedAgainstLock(vote lease.Vote, lock protocol.Lock) bool {
+	return vote.Ballot != lease.BallotIssued && vote.Step == chain.StepPrevote &&
+		lock.Height == vote.Height && lock.Round < vote.Round && lock.Block.Hash != vote.Block.Hash
 }
 
 func newExportedToFileError(key registry.Key) error {

@@ -48,13 +48,16 @@ func (e *lockEvidence) NoteRequest(node uint64, message chain.Message) {
 }
 
 // MayIgnoreLock reports whether node may prevote anything after the key's precommit for block in a round. Either it has
-// locked too, and so applies the chain's rule itself, or a later polka shows that block was not decided.
-func (e *lockEvidence) MayIgnoreLock(node uint64, height int64, round int32, block chain.Hash) bool {
+// locked before prevote too, and so applies the chain's rule itself, or a later polka shows that block was not decided.
+func (e *lockEvidence) MayIgnoreLock(node uint64, prevote chain.Position, round int32, block chain.Hash) bool {
+	height := prevote.Height
 	if polka := e.polka; polka.Position.Height == height && polka.Position.Round > round &&
 		!bytes.HasPrefix(block[:], polka.Block[:]) {
 		return true
 	}
-	return slices.ContainsFunc(e.nodeLocks[:], func(lock NodeRequest) bool {
-		return lock.Node == node && lock.Position.Height == height && lock.Position.Round >= round
+	// Node zero stands for any vote that a resume or a peer proof has accepted.
+	return node != 0 && slices.ContainsFunc(e.nodeLocks[:], func(lock NodeRequest) bool {
+		return lock.Node == node && lock.Position.Height == height &&
+			round <= lock.Position.Round && lock.Position.Round < prevote.Round
 	})
 }

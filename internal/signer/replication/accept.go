@@ -46,6 +46,10 @@ type slot struct {
 	waiters     []*request
 	task        *SignatureTask
 	issueWrite  writeState
+	// isJustified means that an acknowledgement has shown that a stock prevote has passed the lock check.
+	isJustified bool
+	// isRefusedForLock means that refuseWithheld has answered a request.
+	isRefusedForLock bool
 }
 
 func getSlot(entry *safety.Entry) *slot {
@@ -133,7 +137,8 @@ func (r *Replica) awaitRelease(entry *safety.Entry, request *request) {
 		return
 	}
 	r.output.Precompute = prepareSignatures(r.output.Precompute, entry, request)
-	if entry.Message != request.Message && key.policy.reportsRival() || countRefusals(key, entry) > 0 {
+	isContested := entry.Message != request.Message && key.policy.reportsRival() || countRefusals(key, entry) > 0
+	if isContested && len(slot.waiters) > 0 { // refuseWithheld may have answered request
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: protocol.OutcomeClosed})
 	}
 	if r.now >= slot.nextForward {

@@ -54,6 +54,7 @@ func (r *Replica) answerQuery(peer *peer, key *keyState, entry *safety.Entry, qu
 		answer.SignPayload = entry.SignPayload
 		answer.Durable = true
 		answer.Issued = entry.IsIssued()
+		answer.Lock = key.getLockBefore(entry.Position)
 	}
 	r.sendVote(peer, key, answer)
 }
@@ -61,6 +62,9 @@ func (r *Replica) answerQuery(peer *peer, key *keyState, entry *safety.Entry, qu
 func (r *Replica) handleQueryAnswer(key *keyState, sender safety.Sender, vote *protocol.PeerVote) {
 	answer := &key.closedSlot.answers[sender.Index]
 	switch {
+	case vote.Durable && !vote.Issued &&
+		key.lacksJustification(&protocol.AcceptRequest{SignPayload: vote.SignPayload}, key.closedSlot.waiters):
+		*answer = answerHeld
 	case vote.Durable:
 		*answer = answerHeld
 		if entry := key.NoteQueryAnswer(sender, vote); entry != nil {

@@ -32,10 +32,15 @@ func (r *Replica) forwardOpenVotes(peer *peer, key *keyState) {
 }
 
 // acknowledgeVote tells a key-holding peer that this replica holds the vote of request durably.
-func (r *Replica) acknowledgeVote(peer *peer, key *keyState, request *protocol.AcceptRequest) {
-	if !r.config.Witnesses[peer.index] {
-		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: *request, Durable: true})
+func (r *Replica) acknowledgeVote(peer *peer, key *keyState, entry *safety.Entry, request *protocol.AcceptRequest) {
+	if r.config.Witnesses[peer.index] {
+		return
 	}
+	vote := protocol.PeerVote{AcceptRequest: *request, Durable: true}
+	if key.isLockablePrevote(entry.Position) {
+		vote.AcceptRequest, vote.Issued, vote.Lock = entry.AcceptRequest, entry.IsIssued(), key.getLockBefore(entry.Position)
+	}
+	r.sendVote(peer, key, vote)
 }
 
 // handleVoteDurable runs when the batch that holds entry is on disk.
@@ -44,7 +49,7 @@ func (r *Replica) handleVoteDurable(key *keyState, entry *safety.Entry) {
 		return
 	}
 	for _, peer := range r.peers {
-		r.acknowledgeVote(peer, key, &entry.AcceptRequest)
+		r.acknowledgeVote(peer, key, entry, &entry.AcceptRequest)
 	}
 	r.releaseSignature(key, entry)
 }
@@ -81,10 +86,10 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 		r.handleRefusal(key, entry, sender, protocol.OutcomeClosed, protocol.Lock{})
 		r.refuseVote(key, sender, vote, protocol.OutcomeClosed)
 	case vote.Durable:
-		key.NoteAcknowledged(sender, vote, entry)
+		key.noteAcknowledgement(sender, vote, entry)
 		r.releaseSignature(key, entry)
 	case entry.IsIssued() || entry.IsHeldBy(r.config.Index):
-		r.acknowledgeVote(peer, key, &vote.AcceptRequest)
+		r.acknowledgeVote(peer, key, entry, &vote.AcceptRequest)
 	}
 }
 
@@ -104,7 +109,7 @@ func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *pro
 	entry, effects := key.AcceptForwarded(&vote.AcceptRequest)
 	r.logVote(key, entry, effects)
 	if vote.Durable {
-		key.NoteAcknowledged(sender, vote, entry)
+		key.noteAcknowledgement(sender, vote, entry)
 	}
 	r.retryDeferred(key)
 	r.attachParked(key, entry)

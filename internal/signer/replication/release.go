@@ -82,6 +82,10 @@ func (r Reply) Complete(
 // releaseSignature is the only function that lets a signature of a vote out. It answers the waiters of entry if its
 // vote is issued, and reports whether it is.
 func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
+	if key.mustWithhold(entry) {
+		r.refuseWithheld(key, entry)
+		return false
+	}
 	wasIssued := entry.IsIssued()
 	if !key.TryIssue(entry) {
 		return false

@@ -99,6 +99,9 @@ func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	} else if status.Fence == nil {
 		status.Fence = r.describeMissingProof(key, key.GetLatestGroup())
 	}
+	if status.Fence == nil {
+		status.Fence = key.describeWithheldPrevote(status.Lease.View.Height)
+	}
 }
 
 func (r stockPolicy) describeMissingProof(key *keyState, _ *safety.Group) *protocol.Fence {

@@ -21,10 +21,10 @@ func (k *keyState) noteJoinLock(peerIndex int, lock protocol.Lock) {
 
 // getStockLock includes the lock of a peer whose precommit has lost its slot, since that peer enforces it. A polka has
 // preceded that precommit too, so a prevote for its block is safe.
-func (q *request) getStockLock() protocol.Lock {
-	lock := q.key.GetProtectionState().Lock
-	for _, peerLock := range append(q.key.joinLocks[:], q.key.peerLock) {
-		if peerLock.Height == q.Height && peerLock.Round < q.Round && peerLock.IsAbove(lock) {
+func (k *keyState) getStockLock(position chain.Position) protocol.Lock {
+	lock := k.GetProtectionState().Lock
+	for _, peerLock := range append(k.joinLocks[:], k.peerLock) {
+		if peerLock.Height == position.Height && peerLock.Round < position.Round && peerLock.IsAbove(lock) {
 			lock = peerLock
 		}
 	}
@@ -34,11 +34,11 @@ func (q *request) getStockLock() protocol.Lock {
 func (k *keyState) breaksLock(request *protocol.AcceptRequest, lock protocol.Lock) bool {
 	return request.Step == chain.StepPrevote && lock.Height == request.Height && lock.Round < request.Round &&
 		lock.Block.Hash != request.Block.Hash &&
-		!k.holder.MayIgnoreLock(request.StockNode, lock.Height, lock.Round, lock.Block.Hash)
+		!k.holder.MayIgnoreLock(request.StockNode, request.Position, lock.Round, lock.Block.Hash)
 }
 
 // hasMissedLock reports whether a peer has accepted a stock node's prevote without knowing this replica's lock. Every
-// majority has a replica that knows it. A vote without a node is one that a resume or a peer proof has chosen.
+// majority has a replica that knows it. A vote without a node is checked by mustWithhold instead.
 func (k *keyState) hasMissedLock(request *protocol.AcceptRequest) bool {
 	lock := k.GetProtectionState().Lock
 	return k.Stock && request.StockNode != 0 && request.ProofOfLockRound < lock.Round && k.breaksLock(request, lock)
@@ -47,7 +47,7 @@ func (k *keyState) hasMissedLock(request *protocol.AcceptRequest) bool {
 // getKnownLockRound returns the ProofOfLockRound of a stock request: the round of the lock that applyLock has
 // considered, or -1.
 func (q *request) getKnownLockRound() int32 {
-	if lock := q.getStockLock(); q.Step == chain.StepPrevote && lock.Height == q.Height {
+	if lock := q.key.getStockLock(q.Position); q.Step == chain.StepPrevote && lock.Height == q.Height {
 		return lock.Round
 	}
 	return -1
@@ -56,7 +56,7 @@ func (q *request) getKnownLockRound() int32 {
 // applyLock returns the message to sign. A node that may not ignore the key's lock gets a prevote for the locked block.
 // A refusal would halt a chain that needs the vote, and up to v0.38 a polka for nil unlocks the other nodes.
 func (q *request) applyLock() chain.Message {
-	message, lock := q.Message, q.getStockLock()
+	message, lock := q.Message, q.key.getStockLock(q.Position)
 	if q.key.breaksLock(&q.AcceptRequest, lock) {
 		message.Block = lock.Block
 		if burn := q.key.GetProtectionState().FencedRounds; burn.LockUnknown && burn.Height == q.Height {

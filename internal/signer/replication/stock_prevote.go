@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
+)
+
+// A resume or a peer proof accepts a recorded prevote without a lock check, and with StockNode zero. The prevote keeps
+// its slot, because it may have been released. If it conflicts with a lock, it is issued only with a justification.
+
+// isLockablePrevote reports whether position is a stock key's prevote slot that a lock can precede.
+func (k *keyState) isLockablePrevote(position chain.Position) bool {
+	return k.Stock && position.Step == chain.StepPrevote && position.Round > 0
+}
+
+// getLockBefore returns the highest known lock of an earlier round, which a later precommit must not hide. It goes
+// with an acknowledgement, so a replica that counts a majority for a prevote knows that majority's locks.
+func (k *keyState) getLockBefore(position chain.Position) (highest protocol.Lock) {
+	if !k.isLockablePrevote(position) {
+		return highest
+	}
+	locks := append(k.joinLocks[:], k.peerLock, k.GetProtectionState().Lock)
+	for entry := range k.ListEntries() {
+		if entry.Step == chain.StepPrecommit && !entry.Block.IsNil() {
+			locks = append(locks, protocol.Lock{Height: entry.Height, Round: entry.Round, Block: entry.Block})
+		}
+	}
+	for _, lock := range locks {
+		if lock.Height == position.Height && lock.Round < position.Round && lock.IsAbove(highest) {
+			highest = lock
+		}
+	}
+	return highest
+}
+
+// lacksJustification reports whether vote conflicts with a lock that was not considered when it was accepted, and no
+// node in waiters that may ignore that lock requests the same block.
+func (k *keyState) lacksJustification(vote *protocol.AcceptRequest, waiters []*request) bool {
+	if !k.isLockablePrevote(vote.Position) {
+		return false
+	}
+	lock := k.getLockBefore(vote.Position)
+	if !k.breaksLock(vote, lock) || vote.StockNode != 0 && vote.ProofOfLockRound >= lock.Round {
+		return false
+	}
+	return !slices.ContainsFunc(waiters, func(waiter *request) bool {
+		return waiter.Position == vote.Position && waiter.Block.Hash == vote.Block.Hash &&
+			!k.breaksLock(&waiter.AcceptRequest, lock)
+	})
+}
+
+// noteAcknowledgement counts vote for entry. Two replicas that have each checked their lock are a majority, so no
+// precommit that they have both missed was signed.
+func (k *keyState) noteAcknowledgement(sender safety.Sender, vote *protocol.PeerVote, entry *safety.Entry) {
+	k.NoteAcknowledged(sender, vote, entry)
+	if !k.isLockablePrevote(entry.Position) {
+		return
+	}
+	if vote.Issued || vote.StockNode != 0 && (entry.StockNode != 0 || !k.lacksJustification(&vote.AcceptRequest, nil)) {
+		getSlot(entry).isJustified = true
+	}
+}
+
+func (k *keyState) mustWithhold(entry *safety.Entry) bool {
+	if entry.IsIssued() || !k.isLockablePrevote(entry.Position) {
+		return false
+	}
+	slot := getSlot(entry)
+	return !slot.isJustified && k.lacksJustification(&entry.AcceptRequest, slot.waiters)
+}
+
+// refuseWithheld answers the waiters of entry once no live peer can still justify it. A stock node blocks until then.
+func (r *Replica) refuseWithheld(key *keyState, entry *safety.Entry) {
+	slot := getSlot(entry)
+	for _, peer := range r.peers {
+		hasAnswered := entry.IsHeldBy(peer.index) || slot.refusedBy[peer.index].Random != 0
+		if !hasAnswered && r.canSignWith(key.GetGroupAt(entry.Height), peer) {
+			return
+		}
+	}
+	for _, waiter := range slot.waiters {
+		slot.isRefusedForLock = true
+		reason := fmt.Sprintf("the recorded %v conflicts with the key's lock", entry.Message)
+		r.refuseRequest(waiter, protocol.VoteReply{Outcome: protocol.OutcomeClosed, Reason: reason})
+	}
+	slot.waiters = nil
+}
+
+// describeWithheldPrevote returns nil unless the key's last vote is withheld, and above committedHeight.
+func (k *keyState) describeWithheldPrevote(committedHeight int64) *protocol.Fence {
+	entry := k.FindEntry(k.GetHighWaterMark())
+	if entry == nil || entry.Height <= committedHeight || !k.mustWithhold(entry) || !getSlot(entry).isRefusedForLock {
+		return nil
+	}
+	return &protocol.Fence{
+		Missing: fmt.Sprintf("a polka that justifies the recorded %v against the key's lock of round %d",
+			entry.Message, k.getLockBefore(entry.Position).Round),
+		Remedy: "The key skips that prevote. If the chain stays halted, confirm that no node has committed the locked " +
+			"block, and move the key to a key file with `haltsafe key export`",
+	}
+}
