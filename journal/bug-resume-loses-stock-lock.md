@@ -15,5 +15,5 @@ A check at acceptance was rejected: a recorded vote does not name its node, so i
 **Test:** `TestResumeKeepsLockOfPeers`, in `signer/lease` and in `test/stock`. `signer/lease/recorded_prevote_test.go`.
 `test/stock` `TestPeerProofCompletesNoRefusedPrevote` and `TestMigrationCarriesNoRefusedPrevote`.
 
-**Cost:** A chain that needs a withheld prevote halts until the key moves to a key file, whose export signs it. That includes a locked
+**Cost:** A chain that needs a withheld prevote (`test/known/stock_refused_prevote.py`) halts until the key moves to a key file, whose export signs it. That includes a locked
 node's legitimate prevote for nil, if all replicas restart before one has logged it as issued.

@@ -1,6 +1,6 @@
-"""Replica b is cut off from a precommit, and accepts a prevote for another block. Its peers refuse that, until one of them restarts.
+"""Replica b is cut off from a precommit, and accepts a prevote for another block. The key then has no prevote in that round.
 
-Privval sockets stand for the nodes. CONTROL=1 omits the restart.
+Privval sockets stand for the nodes. CONTROL=1 omits the request during the partition.
 """
 from harness.external import encode_protobuf
 from harness.partition import *
@@ -22,26 +22,25 @@ def check_lock():
             connection.sendall(encode_varint(len(request)) + request)
             return decode_vote(stream.read(read_varint(stream)), 4)
 
-    def request_rival_prevote():
+    def request_locked_prevote():
         listeners["b"].settimeout(5)
         with contextlib.suppress(socket.timeout):
-            return request_vote(listeners["b"].accept()[0], PREVOTE, 1, b"Y")
+            return request_vote(listeners["b"].accept()[0], PREVOTE, 1, b"X")
 
     primary, standby = (listeners[name].accept()[0] for name in "ab")
     start_partition(1, [get_replica_endpoint(cluster, name) for name in "aw"], [get_replica_endpoint(cluster, "b")])
     if not request_vote(primary, PRECOMMIT, 0, b"X"):
         return True, "the partition prevented the precommit"
-    request_vote(standby, PREVOTE, 1, b"Y", timeout_s=0.5)
+    if not IS_CONTROL:
+        request_vote(standby, PREVOTE, 1, b"Y", timeout_s=0.5)
+    standby.close()
     end_partition(1)
     time.sleep(3)
-    if request_rival_prevote():
-        return False, "the key prevoted against its precommit after the partition"
-    if not IS_CONTROL:
-        cluster.kill_replicas("w")
-        cluster.start_replicas("w")
-    if wait_until(request_rival_prevote, 15):
-        return False, "the key prevoted against its precommit after the restart"
-    return True, "the prevote against the precommit stayed unsigned"
+    cluster.kill_replicas("w")
+    cluster.start_replicas("w")
+    if not wait_until(request_locked_prevote, 15):
+        return False, "the key has no prevote in round 1"
+    return True, "the key prevoted its locked block"
 
 
 run_check(check_lock)
