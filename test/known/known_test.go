@@ -55,7 +55,7 @@ var expectedFailures = map[string]expectedFailure{
 	"slow_proposals.py":                {symptom: `no block within 100 s`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_lost_split.py":              {symptom: `no block \d+ in 45 s`, isRace: true},
-	"stock_three_holders.py":           {symptom: `the slot has 2 signatures`, isRace: true},
+	"stock_three_holders.py":           {symptom: `the slot has one signature, and the chain has no block`, isRace: true},
 	"stock_refused_prevote.py":         {symptom: `the key has no prevote in round 1`, isRace: true},
 	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
 	"stock_export_in_lock.py":          {symptom: `has_resumed=False within 60 s of the move`, isRace: true},

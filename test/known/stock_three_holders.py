@@ -1,4 +1,4 @@
-"""With three key holders, b loses a split slot to c and a, and signs the winner. After the loss of a's log, the key signs the loser too.
+"""With three key holders, b loses a split slot to c and a, and signs the winner. After the loss of a's log, the slot stays closed.
 
 a is replaced, b crashes, and the key resumes. FINAL_STEP=migrate (default) then migrates the key. FINAL_STEP=resume restarts all
 replicas and resumes again. CONTROL=1 keeps a's log. REPLICAS=abw runs two key holders, where a and w win and w is replaced
@@ -110,7 +110,9 @@ def check_split():
         standby.start(other)
         wait_until(lambda: count_signatures() > 1, 12)
     print_log((cluster if FINAL_STEP == "resume" else target).get_status_text(), standby.proxy.errors[-2:])
-    return len(signatures) == 1, f"the slot has {len(signatures)} signatures: {signatures}"
+    if len(signatures) > 1:
+        return False, f"the slot has {len(signatures)} signatures: {signatures}"
+    return other.get_height() >= slot[0], f"the slot has one signature, and the chain has no block {slot[0]}"
 
 
 run_check(check_split)

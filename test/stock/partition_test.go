@@ -71,8 +71,17 @@ func (n *proxiedNetwork) startProxiedReplica(index int) {
 }
 
 func newProxiedNetwork(t *testing.T) *proxiedNetwork {
-	n := &proxiedNetwork{mockNetwork: &mockNetwork{network: newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 0)}}
+	return startProxiedNetwork(newStoppedNetwork(t))
+}
+
+func newStoppedNetwork(t *testing.T) *network {
+	n := newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 0)
 	n.killReplicas(replicaNames...)
+	return n
+}
+
+func startProxiedNetwork(stopped *network) *proxiedNetwork {
+	n := &proxiedNetwork{mockNetwork: &mockNetwork{network: stopped}}
 	for index := range n.listeners {
 		n.startProxy(index)
 		n.startProxiedReplica(index)

@@ -28,7 +28,7 @@ func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination fun
 		return KeyImport{}, err
 	}
 	if !key.Stock {
-		record, err := mergeRecords(key, a.readStatuses(ctx, key)[key.ID()])
+		record, err := mergeRecords(a.GetRegistry().Cluster, key, a.readStatuses(ctx, key)[key.ID()])
 		// No log holds a stated former height, and a file names no genesis.
 		if minHeight := a.GetRegistry().GetMinimumHeight(key.ID()); minHeight > record.HighWaterMark.Height {
 			record.HighWaterMark, record.LastIssued = chain.Position{Height: minHeight}, nil
@@ -40,7 +40,7 @@ func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination fun
 		return KeyImport{}, err
 	}
 	// The retirement checks whether the record is complete.
-	record, _ := mergeRecords(key, a.readStatuses(ctx, key)[key.ID()])
+	record, _ := mergeRecords(a.GetRegistry().Cluster, key, a.readStatuses(ctx, key)[key.ID()])
 	if key.Export != nil {
 		record = newExportedRecord(key)
 	}
@@ -190,7 +190,7 @@ func (e *exportAttempt) readExports(ctx context.Context) (map[protocol.KeyID]*re
 
 func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeyStatus) (*registry.Export, error) {
 	destination := e.destination.Cluster.ID
-	record, err := mergeRecords(key, statuses)
+	record, err := mergeRecords(e.GetRegistry().Cluster, key, statuses)
 	switch stored := key.Export; {
 	case stored == nil:
 	case record.HighWaterMark.Compare(stored.History.HighWaterMark) > 0:
@@ -212,7 +212,7 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 	if previous := e.destination.Keys[key.ID()].Export; previous != nil {
 		export.PreviousID = previous.ID
 	}
-	logs := collectLogs(statuses)
+	logs := collectLogs(e.GetRegistry().Cluster, statuses)
 	for _, slot := range logs.ListRecentSlots(record.HighWaterMark.Height) {
 		vote, found := logs.ChooseVote(slot)
 		// The target cluster takes every carried vote as issued. A key file has no lock.
@@ -245,7 +245,9 @@ func newExportedToFileError(key registry.Key) error {
 }
 
 // mergeRecords fails unless a majority has proved its record complete: a fenced one may be a restore.
-func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange.Record, error) {
+func mergeRecords(
+	cluster registry.Cluster, key registry.Key, statuses []*protocol.KeyStatus,
+) (interchange.Record, error) {
 	record, completeCount, presentHeight := interchange.Record{PublicKey: key.PublicKey}, 0, int64(0)
 	for _, status := range statuses {
 		if hasCompleteRecord(key, status) {
@@ -269,7 +271,7 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 			"it needs a lease first", key.Name, presentHeight, record.HighWaterMark)
 	}
 	// The retirement may have interrupted a vote that the chain needs.
-	if vote, found := collectLogs(statuses).ChooseVote(record.HighWaterMark); found {
+	if vote, found := collectLogs(cluster, statuses).ChooseVote(record.HighWaterMark); found {
 		record.LastIssued = &protocol.SignPayload{Message: vote.Message}
 	}
 	for _, status := range statuses {
@@ -292,8 +294,9 @@ func hasCompleteRecord(key registry.Key, status *protocol.KeyStatus) bool {
 	return status.IsRecordComplete || status.Fence == nil && status.State > protocol.StateRestored
 }
 
-func collectLogs(statuses []*protocol.KeyStatus) lease.Logs {
-	logs := lease.Logs{ReplicaCount: statuses[0].Replica.Count}
+func collectLogs(cluster registry.Cluster, statuses []*protocol.KeyStatus) lease.Logs {
+	hasWitness := slices.ContainsFunc(cluster.Members, func(member registry.Member) bool { return member.Witness })
+	logs := lease.Logs{ReplicaCount: statuses[0].Replica.Count, HasOnlyKeyHolders: !hasWitness}
 	for _, status := range statuses {
 		logs.Summaries = append(logs.Summaries, status.Lease.Log)
 	}

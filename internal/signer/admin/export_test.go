@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
@@ -23,10 +24,33 @@ func TestExportCarriesVoteThatRetirementInterrupted(t *testing.T) {
 	for _, replica := range cluster.Replicas {
 		require.NoError(t, replica.RunCommand(protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}))
 	}
-	record, err := mergeRecords(registry.Key{Stock: true, Activated: true}, cluster.GetStatuses(key))
+	record, err := mergeRecords(registry.Cluster{}, registry.Key{Stock: true, Activated: true}, cluster.GetStatuses(key))
 	require.NoError(t, err)
 	require.NotNil(t, record.LastIssued)
 	require.Equal(t, request.Position, record.LastIssued.Position)
+}
+
+func TestExportOfThreeKeyHoldersCarriesNoUndecidedVote(t *testing.T) {
+	slot := chain.Position{Height: 5, Step: chain.StepPrevote}
+	var statuses []*protocol.KeyStatus
+	for index := range 3 {
+		status := &protocol.KeyStatus{}
+		status.Replica.Count, status.HighWaterMark, status.IsRecordComplete = 3, slot, true
+		status.Lease.Log = lease.LogSummary{HighWaterMark: slot, IsIntact: true}
+		// The replica at index 0 has lost its vote.
+		if index > 0 {
+			message := chain.Message{Position: slot, Block: chain.BlockID{Hash: chain.Hash{byte(index)}}}
+			status.Lease.Log.Votes[0] = lease.Vote{Message: message, Ballot: lease.NewBallot(1)}
+		}
+		statuses = append(statuses, status)
+	}
+	for _, hasWitness := range []bool{false, true} {
+		cluster := registry.Cluster{Members: []registry.Member{{Witness: hasWitness}, {}, {}}}
+		record, err := mergeRecords(cluster, registry.Key{Stock: true}, statuses)
+		require.NoError(t, err)
+		require.Equal(t, slot, record.HighWaterMark)
+		require.Equal(t, hasWitness, record.LastIssued != nil, "hasWitness=%v", hasWitness)
+	}
 }
 
 func TestMigrationKeepsNodesOnSeparateReplicas(t *testing.T) {

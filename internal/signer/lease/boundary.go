@@ -79,6 +79,8 @@ type Logs struct {
 	LacksKeyHolder bool
 	// HasWitness means that the cluster is known to have one.
 	HasWitness bool
+	// HasOnlyKeyHolders means that the cluster is known to have no witness.
+	HasOnlyKeyHolders bool
 }
 
 func (l Logs) isMajority() bool { return 2*len(l.Summaries) > l.ReplicaCount }
@@ -125,6 +127,21 @@ func (l Logs) listVotes(slot chain.Position) (votes []Vote, isComplete bool) {
 	return votes, 2*(len(votes)+unusedCount) > l.ReplicaCount
 }
 
+// isRefuted reports whether a majority of the logs show that their replicas have not accepted rival in its epoch.
+// A log whose mark has passed the slot without a vote does not, even if intact: its predecessor may have had the vote.
+func (l Logs) isRefuted(rival Vote) bool {
+	refutationCount := 0
+	for _, log := range l.Summaries {
+		hasOtherVote := slices.ContainsFunc(log.Votes[:], func(vote Vote) bool {
+			return vote.Position == rival.Position && vote.Ballot == rival.Ballot && vote.Message != rival.Message
+		})
+		if hasOtherVote || log.IsIntact && log.HighWaterMark.Compare(rival.Position) < 0 {
+			refutationCount++
+		}
+	}
+	return 2*refutationCount > l.ReplicaCount
+}
+
 // ChooseVote returns a recorded vote whose signature cannot be the second of slot.
 func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 	votes, isComplete := l.listVotes(slot)
@@ -132,11 +149,13 @@ func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 		return Vote{}, false
 	}
 	// Equal ballots are those of key holders that have split the slot. The first wins, since each other one logs its
-	// own vote as issued before it releases it. An absent key holder may have released either.
+	// own vote as issued before it releases it. An absent key holder may have released either, and so may a third one
+	// that has lost its log.
 	best := slices.MaxFunc(votes, func(first, second Vote) int { return cmp.Compare(first.Ballot, second.Ballot) })
 	isUndecided := slices.ContainsFunc(votes, func(rival Vote) bool {
 		isSplit := rival.Ballot == best.Ballot && !best.Ballot.IsReplicated()
-		return rival.Message != best.Message && (rival.Ballot == 0 || isSplit && l.LacksKeyHolder)
+		mayHaveWon := l.LacksKeyHolder || l.HasOnlyKeyHolders && !l.isRefuted(rival)
+		return rival.Message != best.Message && (rival.Ballot == 0 || isSplit && mayHaveWon)
 	})
 	// A peer proof passes on every decided vote. So a log without one has skipped the slot, unless its replica is the
 	// third key holder of a split, in which no vote is replicated.

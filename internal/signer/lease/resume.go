@@ -98,6 +98,7 @@ func (h *Holder) selectLogs(matches func(LogSummary) bool) Logs {
 		}
 	}
 	logs.HasWitness = slices.Contains(h.replica.Witnesses[:h.replica.Count], true)
+	logs.HasOnlyKeyHolders = !logs.HasWitness
 	logs.LacksKeyHolder = slices.Contains(isPresentOrWitness[:h.replica.Count], false)
 	return logs
 }

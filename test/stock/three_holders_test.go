@@ -1,0 +1,87 @@
+//go:build integration
+
+package stock
+
+import (
+	"fmt"
+	"testing"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// loseDecidingLog runs w as a third key holder. It wins a split precommit against b through a, which then loses its
+// log. The key is resumed. loseDecidingLog returns the node of b.
+func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
+	stopped := newStoppedNetwork(t)
+	stopped.Run(fmt.Sprintf("rm -r cluster; haltsafe signer init --dir cluster --name cluster "+
+		"--replica a=%[1]s:26680 --replica b=%[1]s:26681 --replica w=%[1]s:26682", stopped.GetHost(0)))
+	n := startProxiedNetwork(stopped)
+	n.createChain(n.getClusterStatus("cluster").Keys[0].PublicKey, 1)
+	n.node = n.attachProbe("cluster", "w", "--rpc "+n.rpcURL)
+	n.waitForRegistry(`"height": 13`)
+	require.Equal(t, 3, n.followChain(3))
+	standby := n.attachProbe("cluster", "b", "--rpc "+n.rpcURL)
+
+	// From now on, all of b's connections pass through its own proxy.
+	require.NoError(t, n.listeners[0].Close())
+	require.NoError(t, n.listeners[2].Close())
+	n.killReplicas("b")
+	n.startProxiedReplica(1)
+	standby.waitForSigner()
+	for _, node := range []*probe{standby, n.node} {
+		require.NotNil(t, node.requestVote(cmtproto.PrevoteType, 5, 0, blockX))
+	}
+	n.mutexes[1].Lock()
+	rivals := make(chan []byte, 1)
+	go func() { rivals <- requestNilPrecommit(standby) }()
+	precommit := n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX)
+	// The next write of w would log the precommit as issued.
+	n.killReplicas("w", "a", "b")
+	n.mutexes[1].Unlock()
+	require.NotNil(t, precommit)
+	require.Nil(t, <-rivals)
+
+	require.NoError(t, n.listeners[1].Close())
+	n.startReplicas("b", "w")
+	standby.waitForSigner()
+	n.node.waitForSigner()
+	n.Run("rm -r cluster/a; haltsafe signer replace a --home cluster/admin --output cluster/a")
+	n.startReplicas("a")
+	n.waitForReplicas("cluster")
+	n.resumeAtHeight("cluster")
+	return n, standby
+}
+
+func requestNilPrecommit(node *probe) []byte {
+	return node.requestVote(cmtproto.PrecommitType, 5, 0, chain.BlockID{}).GetSignature()
+}
+
+func TestThreeKeyHoldersSignNoLoserAfterLogLoss(t *testing.T) {
+	t.Parallel()
+	t.Run("SecondResume", func(t *testing.T) {
+		t.Parallel()
+		n, standby := loseDecidingLog(t)
+		n.restartCluster("true")
+		n.resumeAtHeight("cluster")
+		requireClosedPrecommit(t, standby)
+	})
+	t.Run("Migration", func(t *testing.T) {
+		t.Parallel()
+		n, _ := loseDecidingLog(t)
+		n.startCluster("next")
+		n.Run(migrateScript + " --prepare")
+		node := n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+		n.Run(migrateScript)
+		requireClosedPrecommit(t, node)
+	})
+}
+
+func requireClosedPrecommit(t *testing.T, node *probe) {
+	node.waitForSigner()
+	require.Nil(t, requestNilPrecommit(node), "the slot has a second signature")
+	node.waitForSigner()
+	require.NotNil(t, node.requestVote(cmtproto.PrevoteType, 5, 1, blockX))
+}
