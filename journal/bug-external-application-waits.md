@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A validator proposed a committed transaction after a snapshot restore | `CheckTx` waited for the restore, after the replay check | The check is repeated before the insertion | `TestCheckThatOverlapsASnapshotRestoreAdmitsNothing` |
+| A validator proposed a committed transaction after a snapshot restore | `CheckTx` waited for the restore, after the replay check | The check is repeated before the insertion | `TestCheckThatOverlapsASnapshotRestoreAdmitsNothing`, and `TestValidatorThatAwaitedASnapshotRepeatsNoTransaction` through the binary |
 | Every block was empty | One recheck outlasted the proposer's wait | It waits up to 10 s for the first entry | `TestProposalWaitsForTheFirstRecheck` |
 | A restore dropped all accepted transactions | The skipped blocks may hold them | Under rules version 3, they go to the proposers with the height up to which they are checked. One whose filter covers the rest takes them | `TestProposerThatKnowsSkippedBlocksTakesPendingTransactions` |
 | Submissions waited a minute, and `status` got 503 | The wait for the recheck had no bound. Queries held a worker while the application was busy | It ends at the commit timeout, even if the application is paused. Checks and queries each take at most a quarter of the connections, and no worker | `TestWaitForRecheckEndsAtTheCommitTimeout`, `TestPausedApplicationDelaysNoCheckPastItsTimeout`, `TestBusyApplicationLeavesWorkersAndConnectionsFree` |
@@ -13,10 +13,8 @@
 **Cost.** While the recheck of a backlog
 outlasts each block, the node refuses new transactions.
 
-**Still open.** If no proposer's filter covers the skipped blocks, after a restart or 65,536 commits, the transactions stay dropped
-(`test/known/snapshot_drops_accepted.py`). Proposing them anyway would execute twice those that had committed. The database of
-hashes cannot decide either, since it does not record which blocks it lacks.
-They are sent about 30 times, so the same holds for the rest of a backlog of many blocks. Without the condition on the rules, a
+If no proposer's filter covers the skipped blocks, the transactions wait for
+[the hashes of those blocks](bug-replay-after-snapshot.md). Without the condition on the rules, a
 proposer of 2c8fdea executed one twice (`TestUncheckedTransactionsReachNoProposerOfAnEarlierRelease`).
 
 **Undone.** In a backlog, one client's transactions can commit out of order, because the holder forwards new ones to a proposer that lacks

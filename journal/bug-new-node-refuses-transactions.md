@@ -6,9 +6,9 @@
 
 **Cause.** It waited for missing blocks that no peer had.
 
-**Fix.** Missing blocks count as pruned once three consecutive repairs have failed, and each time the peers that answered held none of them.
-Without any answer the node keeps refusing, and it refuses again as soon as a peer can supply a block.
+**Fix.** It [copies their hashes](bug-replay-after-snapshot.md) instead. A first fix counted such blocks as pruned, which let their
+transactions execute again.
 
 **Test.** `TestNewNodeAcceptsTransactionsIfPeersHavePrunedItsGap`, through the binary.
 
-**Cost.** Such a node still refuses for about 6 s. Afterwards it cannot recognize bytes from those blocks: see `bug-replay-after-pruning.md`.
+**Cost.** Such a node refuses until the copy ends.

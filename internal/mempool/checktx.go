@@ -128,7 +128,7 @@ func waitForClose(done <-chan struct{}, timeout time.Duration) {
 // admitWithCheckTx applies the pool's limits first, because CheckTx advances the application's check state.
 func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from source, height int64) Result {
 	if from == sourceClient && ctx.Err() == nil {
-		if err := m.searchStoredBlocks(transaction, height); err != nil {
+		if err := m.searchStoredBlocks(transaction, m.options.ReplayCheckHeight); err != nil {
 			return Result{Err: err}
 		}
 	}

@@ -8,6 +8,8 @@ type Config struct {
 	MaxTransactions     int `toml:"max_transactions"`
 	MaxBytes            int `toml:"max_bytes"`
 	MaxTransactionBytes int `toml:"max_transaction_bytes"`
+	// ReplayCheckHeight is the lowest block that the node must know to accept an external application's transactions.
+	ReplayCheckHeight int64 `toml:"replay_check_height,omitempty"`
 }
 
 // DefaultConfig holds about 30 seconds of the full load.
@@ -22,6 +24,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("mempool.max_transactions is %d, expected at least 1", c.MaxTransactions)
 	case c.MaxTransactionBytes < 1 || c.MaxTransactionBytes > maxBatchBytes:
 		return fmt.Errorf("mempool.max_transaction_bytes is %d, expected 1 to %d", c.MaxTransactionBytes, maxBatchBytes)
+	case c.ReplayCheckHeight < 0:
+		return fmt.Errorf("mempool.replay_check_height is %d, expected at least 0", c.ReplayCheckHeight)
 	case c.MaxBytes < c.MaxTransactionBytes:
 		return fmt.Errorf("mempool.max_bytes is %d, expected at least max_transaction_bytes (%d)", c.MaxBytes,
 			c.MaxTransactionBytes)

@@ -279,6 +279,9 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	case batch.BackupReply != nil:
 		m.replication.handleReply(from, batch.BackupReply)
 		return nil
+	case batch.HashRequest != nil || batch.HashReply != nil:
+		m.handleHashMessage(from, &batch)
+		return nil
 	case batch.IsRelease:
 		m.removeReleased(from, batch.Transactions)
 		return nil

@@ -53,7 +53,7 @@ type Options struct {
 	Path string
 	// PrunedHashesPath, if set, is the directory for the hashes of an external application's transactions.
 	PrunedHashesPath string
-	// GetUnobtainableHeight, which may be nil, returns a height up to which no peer supplies the missing blocks.
+	// GetUnobtainableHeight is ignored.
 	GetUnobtainableHeight func() int64
 	// GetUpcomingProposers returns the validators that are expected to build the next count blocks.
 	GetUpcomingProposers func(count int) []chain.Address
@@ -80,6 +80,7 @@ type Mempool struct {
 	checkState
 	pendingFile
 	pruned prunedHashes
+	hashTransfer
 
 	mutex sync.Mutex
 	pool
@@ -110,10 +111,11 @@ func New(host *p2p.Host, options Options) *Mempool {
 		},
 		demand:  demand{medianPriority: math.Inf(1)},
 		backups: newBackupStore(), pendingFile: pendingFile{compactionSignal: make(chan struct{}, 1)},
-		pruned:     prunedHashes{signal: make(chan struct{}, 1)},
-		checkState: checkState{recheckSignal: make(chan struct{}, 1)},
-		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
-		inbox:      newInbox(), transit: transit{sentBytes: map[chain.Address]int{}},
+		pruned:       prunedHashes{signal: make(chan struct{}, 1)},
+		hashTransfer: hashTransfer{hashRequests: make(chan hashRequest, maxQueuedHashRequests)},
+		checkState:   checkState{recheckSignal: make(chan struct{}, 1)},
+		forwarding:   forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
+		inbox:        newInbox(), transit: transit{sentBytes: map[chain.Address]int{}},
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
 	m.initializeFilter()
@@ -132,6 +134,10 @@ func (m *Mempool) Run(ctx context.Context) error {
 	goroutines.Go(func() { m.saveDuringHalts(ctx) })
 	goroutines.Go(func() { m.adoptInBackground(ctx) })
 	goroutines.Go(func() { m.maintainPrunedHashes(ctx) })
+	if m.recordsPrunedHashes() {
+		goroutines.Go(func() { m.serveHashRequests(ctx) })
+		goroutines.Go(func() { m.fetchMissingHashes(ctx) })
+	}
 	for {
 		select {
 		case <-ctx.Done():

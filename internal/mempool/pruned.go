@@ -9,7 +9,6 @@ import (
 
 	"github.com/syndtr/goleveldb/leveldb"
 	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
-	"github.com/syndtr/goleveldb/leveldb/opt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -17,12 +16,9 @@ import (
 )
 
 const (
-	// A key is the format version and the first prunedHashSize bytes of a transaction's hash.
-	prunedKeyVersion = 1
-	prunedHashSize   = 16
-	// One write has the blocks up to the one that reaches maxPrunedBatchKeys.
-	maxPrunedBatchKeys = 1 << 16
-	reopenInterval     = time.Second
+	// maxRecordReadTime ends the reading of one batch of records.
+	maxRecordReadTime = 100 * time.Millisecond
+	reopenInterval    = time.Second
 	// Blocks that are not about to be pruned are recorded every recordIntervalBlocks.
 	recordIntervalBlocks = 256
 )
@@ -31,15 +27,11 @@ const (
 // submission the search of every segment.
 type prunedHashes struct {
 	// database is nil while it is being opened or repaired.
-	database  atomic.Pointer[leveldb.DB]
+	database  atomic.Pointer[hashDatabase]
 	isDamaged atomic.Bool
 	// The blocks below releasedHeight wait for pruning, and those below recordedHeight are durably in the database.
 	releasedHeight, recordedHeight atomic.Int64
 	signal                         chan struct{}
-}
-
-func getPrunedKey(hash chain.Hash) []byte {
-	return append([]byte{prunedKeyVersion}, hash[:prunedHashSize]...)
 }
 
 func (m *Mempool) recordsPrunedHashes() bool {
@@ -57,98 +49,125 @@ func (m *Mempool) ReleaseBlocks(retainHeight int64) int64 {
 }
 
 // searchPrunedHashes must follow the search of the store, which may prune a block meanwhile.
-func (m *Mempool) searchPrunedHashes(database *leveldb.DB, hash chain.Hash) error {
+func (m *Mempool) searchPrunedHashes(database *hashDatabase, hash chain.Hash) error {
 	if !m.recordsPrunedHashes() {
 		return nil
 	}
 	isCommitted, err := false, leveldb.ErrClosed
 	if database != nil {
-		isCommitted, err = database.Has(getPrunedKey(hash), nil)
+		isCommitted, err = database.Has(getPrunedKey(hash[:]), nil)
 	}
 	switch {
 	case isCommitted:
 		return ErrCommitted
 	case err == nil:
 		return nil
-	case leveldberrors.IsCorrupted(err):
-		m.pruned.isDamaged.Store(true)
-		sendSignal(m.pruned.signal)
 	}
+	m.pruned.detectDamage(err)
 	return fmt.Errorf("%w; retry later or use another node: read %s: %w",
 		ErrMissingBlocks, m.options.PrunedHashesPath, err)
+}
+
+// detectDamage has the database repaired if err reports corruption.
+func (p *prunedHashes) detectDamage(err error) {
+	if leveldberrors.IsCorrupted(err) {
+		p.isDamaged.Store(true)
+		sendSignal(p.signal)
+	}
 }
 
 // maintainPrunedHashes never stops the node: a failure only suspends pruning and submissions.
 func (m *Mempool) maintainPrunedHashes(ctx context.Context) {
 	for m.recordsPrunedHashes() && ctx.Err() == nil {
 		if err := m.recordReleasedBlocks(ctx); err != nil {
-			m.options.Logger.Error("cannot record the hashes of committed transactions", "path", m.options.PrunedHashesPath,
-				"error", err)
-			platform.Sleep(ctx, reopenInterval)
+			m.reportRecordFailure(ctx, err)
 		}
 	}
 }
 
-func (m *Mempool) openPrunedHashes() (*leveldb.DB, error) {
-	path := m.options.PrunedHashesPath
-	if !m.pruned.isDamaged.Swap(false) {
-		database, err := leveldb.OpenFile(path, &opt.Options{Strict: opt.DefaultStrict | opt.StrictJournal})
-		if !leveldberrors.IsCorrupted(err) {
-			return database, err
-		}
-	}
-	m.options.Logger.Error("the hashes of committed transactions are damaged; keeping intact files", "path", path)
-	// This drops a damaged table whole. A table that the library rebuilds instead makes it panic.
-	return leveldb.RecoverFile(path, &opt.Options{Strict: opt.DefaultStrict | opt.StrictRecovery})
+// reportRecordFailure also delays the next attempt.
+func (m *Mempool) reportRecordFailure(ctx context.Context, err error) {
+	m.options.Logger.Error("cannot record the hashes of committed transactions", "path", m.options.PrunedHashesPath,
+		"error", err)
+	platform.Sleep(ctx, reopenInterval)
 }
 
 func (m *Mempool) recordReleasedBlocks(ctx context.Context) error {
-	database, err := m.openPrunedHashes()
+	database, err := openHashDatabase(m.options.PrunedHashesPath, m.pruned.isDamaged.Swap(false), m.options.Logger)
 	if err != nil {
 		return err
 	}
-	// A restored or truncated database opens without an error, so the retained blocks are recorded again.
+	// A restored or truncated database opens without an error, and may lack retained blocks.
 	m.pruned.recordedHeight.Store(0)
 	m.pruned.database.Store(database)
 	for err == nil && waitForSignal(ctx, m.pruned.signal) && !m.pruned.isDamaged.Load() {
 		startTime := time.Now()
-		err = m.recordBatch(ctx, database)
+		err = m.recordBatch(database)
 		platform.Sleep(ctx, time.Since(startTime)) // This leaves the disk to the blocks for half of the time.
 	}
-	if leveldberrors.IsCorrupted(err) {
-		m.pruned.isDamaged.Store(true)
-	}
+	m.pruned.detectDamage(err)
 	m.pruned.database.Store(nil)
 	return errors.Join(err, database.Close())
 }
 
-func (m *Mempool) recordBatch(ctx context.Context, database *leveldb.DB) error {
-	var batch leveldb.Batch
-	recordedHeight, releasedHeight := m.pruned.recordedHeight.Load(), m.pruned.releasedHeight.Load()
-	endHeight := max(releasedHeight, m.getHeight()/recordIntervalBlocks*recordIntervalBlocks)
-	height := max(recordedHeight, m.options.Blocks.Base())
-	for ; height < endHeight && ctx.Err() == nil; height++ {
-		if batch.Len() >= maxPrunedBatchKeys {
-			sendSignal(m.pruned.signal)
-			break
-		}
-		block, _, err := m.options.Blocks.LoadBlock(height)
-		if errors.Is(err, store.ErrDamaged) && height >= releasedHeight {
-			break // It may still be repaired.
-		}
-		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrPruned) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		for _, hash := range chain.HashEachTransaction(block.Transactions) {
-			batch.Put(getPrunedKey(hash), nil)
-		}
+func (m *Mempool) recordBatch(database *hashDatabase) error {
+	releasedHeight := m.pruned.releasedHeight.Load()
+	height := max(m.pruned.recordedHeight.Load(), m.options.Blocks.Base())
+	endHeight := max(height, releasedHeight, m.getHeight()/recordIntervalBlocks*recordIntervalBlocks)
+	gaps := database.listGaps(heightRange{height, endHeight})
+	if len(gaps) == 0 {
+		m.pruned.recordedHeight.Store(endHeight)
+		return nil
 	}
-	if err := database.Write(&batch, &opt.WriteOptions{Sync: true}); err != nil {
+	records, readErr := m.readRecords(database, gaps[0])
+	if err := database.writeRecords(gaps[0].first, records); err != nil {
 		return err
 	}
+	height = gaps[0].first + int64(len(records))
+	switch {
+	case errors.Is(readErr, store.ErrDamaged) && height >= releasedHeight:
+		endHeight = height // It may still be repaired.
+	case errors.Is(readErr, store.ErrDamaged) || errors.Is(readErr, store.ErrPruned):
+		height++
+	case readErr != nil:
+		return readErr
+	}
 	m.pruned.recordedHeight.Store(height)
+	if height < endHeight {
+		sendSignal(m.pruned.signal)
+	}
 	return nil
+}
+
+// readRecords returns the records of the first blocks of heights: at most maxBatchBytes, or one larger record. An error
+// concerns the block after them.
+func (m *Mempool) readRecords(database *hashDatabase, heights heightRange) (records [][]byte, err error) {
+	deadline, byteCount := time.Now().Add(maxRecordReadTime), 0
+	for height := heights.first; height < heights.end && len(records) < maxBatchTransactions; height++ {
+		record, err := m.readRecord(database, height)
+		byteCount += len(record) + transactionOverheadBytes
+		if err != nil || len(records) > 0 && byteCount > maxBatchBytes {
+			return records, err
+		}
+		if records = append(records, record); time.Now().After(deadline) {
+			break
+		}
+	}
+	return records, nil
+}
+
+func (m *Mempool) readRecord(database *hashDatabase, height int64) (record []byte, err error) {
+	if len(database.listGaps(heightRange{height, height + 1})) == 0 {
+		record, err = database.loadRecord(height)
+		m.pruned.detectDamage(err)
+		return record, err
+	}
+	block, _, err := m.options.Blocks.LoadBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	for _, hash := range chain.HashEachTransaction(block.Transactions) {
+		record = append(record, hash[:prunedHashSize]...)
+	}
+	return record, nil
 }

@@ -29,8 +29,9 @@ func startPrunedHashes(t *testing.T, directory string, blocks *testBlocks) (memp
 
 func countKnownCommits(t *testing.T, mempool *Mempool, texts ...string) (count int) {
 	for _, transaction := range toBytes(texts...) {
-		err := mempool.searchStoredBlocks(transaction, 1)
-		for start := time.Now(); errors.Is(err, ErrMissingBlocks); err = mempool.searchStoredBlocks(transaction, 1) {
+		searchBlocks := func() error { return mempool.searchStoredBlocks(transaction, mempool.options.ReplayCheckHeight) }
+		err := searchBlocks()
+		for start := time.Now(); errors.Is(err, ErrMissingBlocks); err = searchBlocks() {
 			require.Less(t, time.Since(start), time.Minute, err)
 			time.Sleep(time.Millisecond)
 		}
@@ -108,7 +109,7 @@ func TestSubmissionSearchesOnlyUnrecordedBlocks(t *testing.T) {
 		}
 	}
 	waitForRecording()
-	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("1"), lastHeight), ErrMissingBlocks)
+	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("1"), 1), ErrMissingBlocks)
 	blocks.addBlock(1, "1")
 	waitForRecording()
 

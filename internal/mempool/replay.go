@@ -13,12 +13,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-const (
-	// maxRememberedCommits bounds the replay filter.
-	maxRememberedCommits = 1 << 16
-	// Damage that is older than maxDamageAgeBlocks, the default retention, counts as pruned. No peer may repair it.
-	maxDamageAgeBlocks = 3600
-)
+// maxRememberedCommits bounds the replay filter.
+const maxRememberedCommits = 1 << 16
 
 // Blocks is the part of store.Store that the mempool reads.
 type Blocks interface {
@@ -116,27 +112,42 @@ func (m *Mempool) moveToOrphans(moved *entry) *backup {
 		backup{transaction: moved.transaction, addedHeight: moved.addedHeight, checkedHeight: m.height})
 }
 
-// searchStoredBlocks returns ErrCommitted if a retained or pruned block holds transaction.
-func (m *Mempool) searchStoredBlocks(transaction []byte, height int64) error {
-	hash, unobtainableHeight := hashTransaction(transaction), height-maxDamageAgeBlocks-1
-	if m.options.GetUnobtainableHeight != nil {
-		unobtainableHeight = max(unobtainableHeight, m.options.GetUnobtainableHeight())
+// searchRetainedBlocks also returns the height below which only the database can rule out a commit.
+func (m *Mempool) searchRetainedBlocks(hash chain.Hash) (searchedHeight int64, err error) {
+	searchedHeight = max(m.pruned.recordedHeight.Load(), m.options.Blocks.Base())
+	locations, err := m.options.Blocks.FindTransactionsFrom(hash, searchedHeight)
+	if len(locations) > 0 {
+		return 0, ErrCommitted
 	}
+	if damage, isDamage := errors.AsType[store.Damage](err); isDamage {
+		searchedHeight = max(searchedHeight, damage.LastHeight+1)
+	} else if err != nil {
+		return 0, fmt.Errorf("%w; retry later or use another node: %w", ErrMissingBlocks, err)
+	}
+	return max(searchedHeight, m.options.Blocks.Base()), nil
+}
+
+// searchStoredBlocks returns ErrCommitted if a retained or pruned block holds transaction, and nil only if it is in no
+// block from firstHeight on.
+func (m *Mempool) searchStoredBlocks(transaction []byte, firstHeight int64) error {
 	// If the database is reopened with a lower recordedHeight, this one gives an error.
-	database := m.pruned.database.Load()
-	locations, err := m.options.Blocks.FindTransactionsFrom(hash, m.pruned.recordedHeight.Load())
-	damage, isDamage := errors.AsType[store.Damage](err)
-	switch {
-	case len(locations) > 0:
-		return ErrCommitted
-	case err == nil || isDamage && damage.LastHeight <= unobtainableHeight:
-		return m.searchPrunedHashes(database, hash)
+	hash, database := hashTransaction(transaction), m.pruned.database.Load()
+	searchedHeight, err := m.searchRetainedBlocks(hash)
+	if err != nil {
+		return err
 	}
-	return fmt.Errorf("%w; retry later or use another node: %w", ErrMissingBlocks, err)
+	gaps := database.listGaps(heightRange{firstHeight, searchedHeight})
+	if err := m.searchPrunedHashes(database, hash); err != nil || len(gaps) == 0 {
+		return err
+	}
+	gap := gaps[len(gaps)-1]
+	return fmt.Errorf("%w: it is asking its peers for heights %d to %d; retry later or use another node. If no node has "+
+		"them, set mempool.replay_check_height = %d in node.toml, which lets their transactions execute again",
+		ErrMissingBlocks, gap.first, gap.end-1, gap.end)
 }
 
 // checkSkippedBlocks removes the orphans that blocks up to skippedHeight hold, and raises the checkedHeight of the
-// others if the store has all the blocks that they need.
+// others if the store or the database has all the blocks that they need.
 func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skippedHeight int64) {
 	lowestHeight, unreadHeight := skippedHeight, skippedHeight
 	for _, candidate := range orphans {
@@ -151,11 +162,22 @@ func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skip
 		m.backups.removeCommitted(block.Transactions, m.isStillValid)
 		m.mutex.Unlock()
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	for _, candidate := range orphans {
-		if candidate.checkedHeight >= unreadHeight {
-			candidate.held.checkedHeight = max(candidate.held.checkedHeight, skippedHeight)
+		var err error
+		if candidate.checkedHeight < unreadHeight {
+			database := m.pruned.database.Load()
+			if len(database.listGaps(heightRange{candidate.checkedHeight + 1, unreadHeight + 1})) > 0 {
+				continue
+			}
+			err = m.searchPrunedHashes(database, hashTransaction(candidate.transaction))
 		}
+		m.mutex.Lock()
+		if err == nil {
+			candidate.held.checkedHeight = max(candidate.held.checkedHeight, skippedHeight)
+		} else if errors.Is(err, ErrCommitted) {
+			m.backups.removeBackup(candidate.held)
+			m.recentDrops.Remove(hashTransaction(candidate.transaction))
+		}
+		m.mutex.Unlock()
 	}
 }

@@ -81,15 +81,6 @@ func TestCommitFromBeforeTheStartIsNotAcceptedAgain(t *testing.T) {
 	submitAll(t, mempool, "new")
 }
 
-func TestPermanentGapEndsRefusalsOnceItIsOld(t *testing.T) {
-	blocks := &testBlocks{}
-	blocks.addBlock(2)
-	mempool := startPlainMempool(t, blocks)
-	require.Empty(t, submitAny(t, mempool, "new"))
-	mempool.Update(newState(2+maxDamageAgeBlocks), nil)
-	submitAll(t, mempool, "new")
-}
-
 func TestLaggingPeerCannotRepeatACommit(t *testing.T) {
 	mempool := startPlainMempool(t, &testBlocks{})
 	mempool.Update(newState(1), toBytes("committed"))

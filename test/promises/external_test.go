@@ -126,25 +126,30 @@ func startExternalRun(t *testing.T) (*run, *sequenceApplication) {
 }
 
 func startPruningExternalRun(t *testing.T, retainBlocks [4]int64) (*run, *sequenceApplication) {
-	var applications [4]sequenceApplication
+	var applications [4]abci.Application
+	var isRefusing atomic.Bool
+	applications[0] = &sequenceApplication{}
+	for index := 1; index < len(applications); index++ {
+		applications[index] = &sequenceApplication{isRefusing: &isRefusing}
+	}
+	return startRunWithApplications(t, applications, retainBlocks), applications[1].(*sequenceApplication)
+}
+
+func startRunWithApplications(t *testing.T, applications [4]abci.Application, retainBlocks [4]int64) *run {
 	// The path of a socket must be short.
 	directory, err := os.MkdirTemp("", "abci")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	getAddress := func(validator int) string { return fmt.Sprintf("unix://%s/%d", directory, validator) }
-	var isRefusing atomic.Bool
 	for index := range applications {
-		if index > 0 {
-			applications[index].isRefusing = &isRefusing
-		}
-		server := abciserver.NewSocketServer(getAddress(index+1), &applications[index])
+		server := abciserver.NewSocketServer(getAddress(index+1), applications[index])
 		require.NoError(t, server.Start())
 		t.Cleanup(func() { _ = server.Stop() })
 	}
 	return startIdleRun(t, len(applications), 100, func(process *layout.Process, config *node.Config) {
 		config.ProxyApp = getAddress(process.Validator)
 		config.Storage.RetainBlocks = retainBlocks[process.Validator-1]
-	}), &applications[1]
+	})
 }
 
 func TestExternalApplicationExecutesRepeatedBytesOnce(t *testing.T) {

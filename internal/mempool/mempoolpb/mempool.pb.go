@@ -35,7 +35,9 @@ type Batch struct {
 	// For an application without nonces: no block below this height holds the transactions. Zero if it is unknown.
 	NextHeight int64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
 	// The sender has dropped the transactions, and needs their backups no longer.
-	IsRelease     bool `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	IsRelease     bool         `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	HashRequest   *HashRequest `protobuf:"bytes,8,opt,name=hash_request,json=hashRequest,proto3" json:"hash_request,omitempty"`
+	HashReply     *HashReply   `protobuf:"bytes,9,opt,name=hash_reply,json=hashReply,proto3" json:"hash_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,153 @@ func (x *Batch) GetIsRelease() bool {
 	return false
 }
 
+func (x *Batch) GetHashRequest() *HashRequest {
+	if x != nil {
+		return x.HashRequest
+	}
+	return nil
+}
+
+func (x *Batch) GetHashReply() *HashReply {
+	if x != nil {
+		return x.HashReply
+	}
+	return nil
+}
+
+// HashRequest asks for the hash records of the blocks from first_height on, and below end_height.
+type HashRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstHeight int64                  `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	EndHeight   int64                  `protobuf:"varint,3,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
+	// The number of bytes of the first record that the sender has already.
+	Offset        uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashRequest) Reset() {
+	*x = HashRequest{}
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashRequest) ProtoMessage() {}
+
+func (x *HashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
+func (*HashRequest) Descriptor() ([]byte, []int) {
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HashRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HashRequest) GetFirstHeight() int64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *HashRequest) GetEndHeight() int64 {
+	if x != nil {
+		return x.EndHeight
+	}
+	return 0
+}
+
+func (x *HashRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// HashReply has no records if the sender lacks the first block.
+type HashReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// One for each consecutive block: the first 16 bytes of each transaction's hash.
+	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// There is one record, and it lacks its end.
+	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashReply) Reset() {
+	*x = HashReply{}
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashReply) ProtoMessage() {}
+
+func (x *HashReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashReply.ProtoReflect.Descriptor instead.
+func (*HashReply) Descriptor() ([]byte, []int) {
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HashReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HashReply) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *HashReply) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 // SavedBatch is a record of the file of pending transactions.
 type SavedBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -132,7 +281,7 @@ type SavedBatch struct {
 
 func (x *SavedBatch) Reset() {
 	*x = SavedBatch{}
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +293,7 @@ func (x *SavedBatch) String() string {
 func (*SavedBatch) ProtoMessage() {}
 
 func (x *SavedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +306,7 @@ func (x *SavedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBatch.ProtoReflect.Descriptor instead.
 func (*SavedBatch) Descriptor() ([]byte, []int) {
-	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{1}
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SavedBatch) GetVersion() uint32 {
@@ -191,7 +340,7 @@ type BackupReply struct {
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +352,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +365,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{2}
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupReply) GetBackupId() uint64 {
@@ -237,7 +386,7 @@ var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\x91\x02\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\x8f\x03\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
@@ -247,7 +396,21 @@ const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\vnext_height\x18\x06 \x01(\x03R\n" +
 	"nextHeight\x12\x1d\n" +
 	"\n" +
-	"is_release\x18\a \x01(\bR\tisRelease\"b\n" +
+	"is_release\x18\a \x01(\bR\tisRelease\x12@\n" +
+	"\fhash_request\x18\b \x01(\v2\x1d.haltsafe.mempool.HashRequestR\vhashRequest\x12:\n" +
+	"\n" +
+	"hash_reply\x18\t \x01(\v2\x1b.haltsafe.mempool.HashReplyR\thashReply\"w\n" +
+	"\vHashRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
+	"\ffirst_height\x18\x02 \x01(\x03R\vfirstHeight\x12\x1d\n" +
+	"\n" +
+	"end_height\x18\x03 \x01(\x03R\tendHeight\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\"T\n" +
+	"\tHashReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"b\n" +
 	"\n" +
 	"SavedBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
@@ -269,19 +432,23 @@ func file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP() []byte {
 	return file_internal_mempool_mempoolpb_mempool_proto_rawDescData
 }
 
-var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_mempool_mempoolpb_mempool_proto_goTypes = []any{
 	(*Batch)(nil),       // 0: haltsafe.mempool.Batch
-	(*SavedBatch)(nil),  // 1: haltsafe.mempool.SavedBatch
-	(*BackupReply)(nil), // 2: haltsafe.mempool.BackupReply
+	(*HashRequest)(nil), // 1: haltsafe.mempool.HashRequest
+	(*HashReply)(nil),   // 2: haltsafe.mempool.HashReply
+	(*SavedBatch)(nil),  // 3: haltsafe.mempool.SavedBatch
+	(*BackupReply)(nil), // 4: haltsafe.mempool.BackupReply
 }
 var file_internal_mempool_mempoolpb_mempool_proto_depIdxs = []int32{
-	2, // 0: haltsafe.mempool.Batch.backup_reply:type_name -> haltsafe.mempool.BackupReply
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: haltsafe.mempool.Batch.backup_reply:type_name -> haltsafe.mempool.BackupReply
+	1, // 1: haltsafe.mempool.Batch.hash_request:type_name -> haltsafe.mempool.HashRequest
+	2, // 2: haltsafe.mempool.Batch.hash_reply:type_name -> haltsafe.mempool.HashReply
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_mempool_mempoolpb_mempool_proto_init() }
@@ -295,7 +462,7 @@ func file_internal_mempool_mempoolpb_mempool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_mempool_mempoolpb_mempool_proto_rawDesc), len(file_internal_mempool_mempoolpb_mempool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,177 @@
+package mempool
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	gapCheckInterval = 250 * time.Millisecond
+	// hashReplyTimeout allows for the queue of the channel, and a full message at 10 Mbit/s.
+	hashReplyTimeout = 5 * time.Second
+	// hashRetryDelay follows each peer that supplies nothing.
+	hashRetryDelay        = 100 * time.Millisecond
+	maxQueuedHashRequests = 16
+	maxRecordBytes        = chain.MaxBlockBytesLimit / 2 * prunedHashSize
+)
+
+// hashTransfer copies the records of the blocks that this node has never had, or has lost, from its peers.
+type hashTransfer struct {
+	hashRequests chan hashRequest
+	// sentHashRequest is the only request that awaits a reply.
+	sentHashRequest atomic.Pointer[hashRequest]
+	validators      atomic.Pointer[chain.ValidatorSet]
+}
+
+type hashRequest struct {
+	peer    p2p.ID
+	id      uint64
+	heights heightRange
+	offset  uint32
+	replies chan *mempoolpb.HashReply
+}
+
+func (m *Mempool) handleHashMessage(from p2p.ID, batch *mempoolpb.Batch) {
+	if wire := batch.HashRequest; wire != nil {
+		heights := heightRange{wire.FirstHeight, wire.EndHeight}
+		select {
+		case m.hashRequests <- hashRequest{peer: from, id: wire.Id, heights: heights, offset: wire.Offset}:
+		default:
+			m.sendHashReply(from, &mempoolpb.HashReply{Id: wire.Id})
+		}
+	} else if sent := m.sentHashRequest.Load(); sent != nil && sent.peer == from && sent.id == batch.HashReply.Id {
+		select {
+		case sent.replies <- proto.CloneOf(batch.HashReply):
+		default:
+		}
+	}
+}
+
+func (m *Mempool) sendHashReply(peer p2p.ID, reply *mempoolpb.HashReply) {
+	m.host.Send(peer, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{HashReply: reply}))
+}
+
+// serveHashRequests reads for at most half of the time.
+func (m *Mempool) serveHashRequests(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case request := <-m.hashRequests:
+			startTime, reply := time.Now(), &mempoolpb.HashReply{Id: request.id}
+			request.heights.end = min(request.heights.end, m.getHeight()+1)
+			// The peer asks another node for what this one cannot read.
+			reply.Records, _ = m.readRecords(m.pruned.database.Load(), request.heights)
+			if len(reply.Records) > 0 {
+				remainder := reply.Records[0][min(int(request.offset), len(reply.Records[0])):]
+				reply.Records[0], reply.IsPartial = remainder[:min(len(remainder), maxBatchBytes)], len(remainder) > maxBatchBytes
+			}
+			m.sendHashReply(request.peer, reply)
+			platform.Sleep(ctx, time.Since(startTime))
+		}
+	}
+}
+
+func (m *Mempool) fetchMissingHashes(ctx context.Context) {
+	for platform.Sleep(ctx, gapCheckInterval) {
+		database := m.pruned.database.Load()
+		searchedHeight, err := m.searchRetainedBlocks(chain.Hash{})
+		if database == nil || err != nil {
+			continue
+		}
+		// Pending transactions need only the latest gap.
+		for _, gap := range slices.Backward(database.listGaps(heightRange{m.options.ReplayCheckHeight, searchedHeight})) {
+			if err := m.fillGap(ctx, database, gap); err != nil && ctx.Err() == nil {
+				m.pruned.detectDamage(err)
+				m.reportRecordFailure(ctx, err)
+			}
+		}
+	}
+}
+
+// listHashSources returns this node, and then its peers by descending voting power. No header proves a record, so it
+// comes from a validator if possible, which could as well repeat a transaction in its own block.
+func (m *Mempool) listHashSources() []p2p.ID {
+	peers, sources := slices.Clone(m.host.Peers()), []p2p.ID{m.host.ID()}
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	if validators := m.validators.Load(); validators != nil {
+		slices.SortStableFunc(peers, func(a, b p2p.Peer) int {
+			return cmp.Compare(validators.GetPower(b.Validator), validators.GetPower(a.Validator))
+		})
+	}
+	for _, peer := range peers {
+		sources = append(sources, peer.ID)
+	}
+	return sources
+}
+
+// fillGap takes from each source in turn what it has of the rest of gap.
+func (m *Mempool) fillGap(ctx context.Context, database *hashDatabase, gap heightRange) error {
+	for sources := m.listHashSources(); len(sources) > 0 && len(database.listGaps(gap)) > 0 && ctx.Err() == nil; {
+		var records [][]byte
+		if sources[0] == m.host.ID() {
+			records, _ = m.readRecords(database, gap)
+		} else if records = m.fetchRecords(ctx, sources[0], gap); len(records) == 0 {
+			platform.Sleep(ctx, hashRetryDelay)
+		}
+		if len(records) == 0 {
+			sources = sources[1:]
+		}
+		startTime := time.Now()
+		if err := database.writeRecords(gap.first, records); err != nil {
+			return err
+		}
+		gap.first += int64(len(records))
+		platform.Sleep(ctx, time.Since(startTime))
+	}
+	return nil
+}
+
+// fetchRecords returns the whole records of the first blocks of heights, or none.
+func (m *Mempool) fetchRecords(ctx context.Context, peer p2p.ID, heights heightRange) [][]byte {
+	isMalformed := func(record []byte) bool { return len(record)%prunedHashSize != 0 }
+	for firstRecord := []byte(nil); len(firstRecord) < maxRecordBytes; {
+		reply := m.requestHashes(ctx, peer, heights, len(firstRecord))
+		records := reply.GetRecords()
+		if len(records) == 0 || int64(len(records)) > heights.end-heights.first ||
+			slices.ContainsFunc(records, isMalformed) || reply.IsPartial && len(records[0]) != maxBatchBytes {
+			break
+		}
+		if firstRecord = append(firstRecord, records[0]...); !reply.IsPartial {
+			records[0] = firstRecord
+			return records
+		}
+	}
+	return nil
+}
+
+// requestHashes returns nil if peer does not reply.
+func (m *Mempool) requestHashes(
+	ctx context.Context, peer p2p.ID, heights heightRange, offset int,
+) *mempoolpb.HashReply {
+	request := &hashRequest{peer: peer, id: rand.Uint64(), replies: make(chan *mempoolpb.HashReply, 1)}
+	m.sentHashRequest.Store(request)
+	defer m.sentHashRequest.Store(nil)
+	if m.host.Send(peer, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{HashRequest: &mempoolpb.HashRequest{
+		Id: request.id, FirstHeight: heights.first, EndHeight: heights.end, Offset: uint32(offset),
+	}})) {
+		select {
+		case reply := <-request.replies:
+			return reply
+		case <-time.After(hashReplyTimeout):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
