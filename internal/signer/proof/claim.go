@@ -83,6 +83,9 @@ type Storage struct {
 // Claim returns the stored claim.
 func (s *Storage) Claim() *chain.Claim { return s.claim }
 
+// GetHeight returns the height of the attestations.
+func (s *Storage) GetHeight() int64 { return s.attesters.height }
+
 // IsUncontested reports whether a source that retired at retiredHeight cannot have completed a halt proof since.
 // After a restore it could do so one height lower at the earliest.
 func (s *Storage) IsUncontested(retiredHeight int64) bool {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -161,6 +162,19 @@ type Handover struct {
 	Receipt *chain.ClaimSignature `json:"receipt,omitempty"`
 	// UncontestedReceipt says the same of Uncontested, which attesters may be unable to show a second time.
 	UncontestedReceipt *chain.ClaimSignature `json:"uncontested_receipt,omitempty"`
+	// StorageHeight is that of the proof from which this replica has set Stored, or zero if it did so from a Receipt.
+	StorageHeight int64 `json:"storage_height,omitempty"`
+}
+
+// GetRetiredHeight returns the lowest height of Retirements, which must not be empty.
+func (h *Handover) GetRetiredHeight() int64 {
+	return slices.MinFunc(h.Retirements, func(a, b Retirement) int { return cmp.Compare(a.Height, b.Height) }).Height
+}
+
+// GetLastCoveredHeight returns the last height in whose validator set a quorum is known to have stored Claim, once the
+// handover is active.
+func (h *Handover) GetLastCoveredHeight() int64 {
+	return max(h.GetRetiredHeight(), h.StorageHeight) + 1
 }
 
 // ListRecords returns Retirements and Supplement.

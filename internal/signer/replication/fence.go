@@ -218,6 +218,10 @@ func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *pr
 	case isHalted:
 		fence.Missing = fmt.Sprintf("a halt proof at height %d", report.Height)
 		fence.Remedy = describeProgress(report)
+		if key.NeedsStorageRenewal(group) {
+			fence.Remedy += "; validators that have answered the migration's source do not count: if that has run again, " +
+				"sign with it, or stop this cluster and `signer recover` the key to it"
+		}
 		// This is no Command, because an empty node of a running chain looks the same.
 		if key.getShownHeight() <= 1 && key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group) {
 			fence.Remedy += "; if the chain has blocks, connect the node to its peers; " +

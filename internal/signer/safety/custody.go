@@ -30,7 +30,7 @@ func (e HeightProven) apply(k *KeyState) error {
 	if k.provenHeight < k.latest.firstHeight {
 		k.effects.IsStatusChanged = true // The claim in force may have changed.
 	}
-	k.provenHeight = e.Height.Number()
+	k.setProvenHeight(e.Height)
 	k.closeRetiredHeights()
 	return nil
 }

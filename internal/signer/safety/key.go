@@ -69,6 +69,8 @@ type KeyState struct {
 	// droppedSequence is that of the last claim that forgetClaims has dropped. No claim admits a process twice.
 	droppedSequence uint64
 	provenHeight    int64
+	// validatorsHash is that of the validator set at provenHeight.
+	validatorsHash chain.Hash
 	// minHeight is that of MinimumHeightSet.
 	minHeight int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.

@@ -149,6 +149,9 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 	if second == nil || !first.Member || !second.Member || first.Epoch != second.Epoch {
 		return
 	}
+	if k.NeedsStorageRenewal(group) {
+		return
+	}
 	// Each peer must also name the other. Otherwise one may be a superseded clone, whose record is stale.
 	if first.Incarnations != second.Incarnations ||
 		first.Incarnations[k.process.Index] != group.incarnations[k.process.Index] {

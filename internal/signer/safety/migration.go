@@ -3,7 +3,6 @@ package safety
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
@@ -235,7 +234,7 @@ func (e HandoverReceived) apply(k *KeyState) error {
 	k.mergeRetirements(handover.ListRecords())
 	if stored != nil && stored.Receipt != nil {
 		handover.Stored = true
-		handover.Receipt = stored.Receipt
+		handover.Receipt, handover.StorageHeight = stored.Receipt, stored.StorageHeight
 	}
 	k.storeHandover(handover)
 	return nil
@@ -265,12 +264,12 @@ func (e StorageProven) apply(k *KeyState) error {
 		}
 	}
 	handover := new(*k.migration.Handover)
-	retiredHeight := int64(math.MaxInt64)
-	for _, retirement := range handover.Retirements {
-		retiredHeight = min(retiredHeight, retirement.Height)
+	handover.Uncontested = e.Storage.IsUncontested(handover.GetRetiredHeight())
+	// A receipt names no height, so the source may have confirmed against the first.
+	if !handover.Stored {
+		handover.StorageHeight = e.Storage.GetHeight()
 	}
 	handover.Stored = true
-	handover.Uncontested = e.Storage.IsUncontested(retiredHeight)
 	if handover.Uncontested {
 		handover.UncontestedReceipt = new(signReceipt(proof.GetUncontestedSignBytes(k.GetCustody(), handover)))
 	}
@@ -309,7 +308,8 @@ func (k *KeyState) storeHandover(handover *protocol.Handover) {
 	k.renewNonce()
 	k.effects.MustJoin = true
 	members, group := handover.Claim.Members, k.findGroup(handover.Claim.Sequence-1)
-	if isComplete && k.process.IsListedIn(members) && group.membership == MembershipNone {
+	if isComplete && k.process.IsListedIn(members) && group.membership == MembershipNone &&
+		!k.NeedsStorageRenewal(group) {
 		membership := MembershipResumed
 		if state == protocol.StateContinuous {
 			membership = MembershipContinuous

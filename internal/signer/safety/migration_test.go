@@ -69,7 +69,7 @@ func withLaterProcess(members []chain.ClaimMember) []chain.ClaimMember {
 	return members
 }
 
-var finalRetirement = protocol.Retirement{State: protocol.StateContinuous, Member: true, AfterStored: true}
+var finalRetirement = protocol.Retirement{State: protocol.StateContinuous, Member: true, AfterStored: true, Height: 3}
 
 func TestSignedClaimChangesOnlyForSameClusterBeforeHandover(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)

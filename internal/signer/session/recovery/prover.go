@@ -176,7 +176,11 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 		Count: status.Replica.Count, Identity: status.ProofIdentity, Nonce: status.Nonce, IsTargetDead: status.IsTargetDead,
 	}
 	if handover != nil {
-		requester.Handover = handover.Claim
+		// Each replica has its own StorageHeight.
+		requester.Handover, requester.LastCoveredHeight = handover.Claim, handover.GetLastCoveredHeight()
+		if own := status.Migration.Handover; own.IsActive() {
+			requester.LastCoveredHeight = own.GetLastCoveredHeight()
+		}
 	}
 	var opening protocol.Certificate
 	if votes := p.view.RoundCertificate; len(votes) > 0 {
@@ -246,10 +250,7 @@ func (p *prover) proveLock(nilOnly []*base.Endpoint) bool {
 // proveStorage shows that a quorum has stored the target's claim. It prefers a quorum that makes the source
 // unnecessary.
 func (p *prover) proveStorage(missing missingProofs) bool {
-	claim, retiredHeight := missing.handover.Claim, p.view.State.Height+1
-	for _, retirement := range missing.handover.Retirements {
-		retiredHeight = min(retiredHeight, retirement.Height)
-	}
+	claim, retiredHeight := missing.handover.Claim, min(p.view.State.Height+1, missing.handover.GetRetiredHeight())
 	entries, verdict := p.selectEntries(p.attesters.NewUncontestedFilter(claim, retiredHeight), p.attesters.JudgeQuorum)
 	if verdict == proof.Insufficient {
 		entries, verdict = p.selectEntries(proof.NewStorageFilter(claim), p.attesters.JudgeQuorum)

@@ -143,7 +143,8 @@ func (r *requester) buildRequest(missing missingProofs) *proofpb.AttestationRequ
 			}
 		}
 	}
-	if missing.isAwaitingStorage() {
+	if missing.isAwaitingStorage() ||
+		missing.handover != nil && r.GetHeight() > missing.handover.GetRetiredHeight()+1 {
 		request.MigrationClaim = missing.handover.Claim.ToProto()
 	}
 	return request
