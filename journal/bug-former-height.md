@@ -16,4 +16,4 @@ the mark look final. An imported mark now raises that height too (`TestImportedM
 Storing a height without a genesis was rejected: it would keep its own chain halted after an undo.
 
 **Cost:** A recovery across genesis hashes needs the target's last change of genesis to be the one from the lost home's. An exported height
-closes those slots for every genesis, since the file names none. A cluster that missed the undo still holds the first statement.
+closes those slots for every genesis, since the file names none. A cluster that missed the undo is [another bug](bug-standby-misses-postponed-reset.md).

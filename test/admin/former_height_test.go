@@ -58,7 +58,20 @@ func TestPostponedResetNeedsNewFormerHeight(t *testing.T) {
 	d.requireFailure(pinDraft+"$NEW_ADMIN", "--former-height HEIGHT")
 	d.Run(pinDraft + "$NEW_ADMIN --former-height 6000")
 	d.stop("main/a")
+	d.Run(recoverFromAdmin + "$NEW_ADMIN --prepare --former-height 6000")
+}
+
+func TestRecoveryDoesNotTrustFormerHeightOfPostponedReset(t *testing.T) {
+	d, lastHeight := stopChainForReset(t)
+	d.stop("main/a")
+	d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare --former-height 10", "pinned no other genesis")
 	d.Run(recoverFromAdmin + "$NEW_ADMIN --prepare")
+	// A standby has this state if it pinned the reset at that height, and the former chain then continued.
+	d.runf("%s$NEW_ADMIN --former-height %d", pinReset, lastHeight-20)
+	for _, flag := range []string{"", " --former-height -1"} {
+		d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare"+flag, "--former-height")
+	}
+	d.requireSafeSigningAfterReset(fmt.Sprint("--former-height=", lastHeight))
 }
 
 func TestRecoveryIgnoresFormerHeightOfUndonePin(t *testing.T) {

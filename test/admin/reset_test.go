@@ -2,7 +2,11 @@
 
 package admin_test
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 const (
 	pinReset         = "haltsafe signer pin --genesis genesis.json --stop-signing --home "
@@ -27,9 +31,9 @@ func stopChainForReset(t *testing.T) (d *deployment, lastHeight int64) {
 	return d, lastHeight
 }
 
-func (d *deployment) requireSafeSigningAfterReset() {
+func (d *deployment) requireSafeSigningAfterReset(flags ...string) {
 	d.start("outsider", "primary")
-	d.Run(recoverFromAdmin + "$NEW_ADMIN")
+	d.Run(recoverFromAdmin + "$NEW_ADMIN " + strings.Join(flags, " "))
 	d.waitForPrecommit()
 	d.requireNoDoubleSignature()
 }
@@ -52,7 +56,7 @@ func TestRecoveryFromBeforeResetNeedsFormerHeight(t *testing.T) {
 	d.requireFailure(pinReset+"$NEW_ADMIN", "--former-height HEIGHT")
 	d.requireFailure(pinReset+"$NEW_ADMIN --former-height -1", "expected 0 to")
 	d.runf("%s$NEW_ADMIN --former-height %d", pinReset, lastHeight)
-	d.requireSafeSigningAfterReset()
+	d.requireSafeSigningAfterReset(fmt.Sprint("--former-height=", lastHeight))
 }
 
 func TestChainResumesAfterWrongPinOfKeyThatItNeeds(t *testing.T) {

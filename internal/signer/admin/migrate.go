@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -24,6 +25,8 @@ type MigrateOptions struct {
 	Keys []string
 	// HasNoOtherSigner is the statement that lets a recovery take Keys although they may be in use elsewhere.
 	HasNoOtherSigner bool
+	// FormerHeight is PinOptions.FormerHeight for a recovery to a cluster that has pinned another genesis.
+	FormerHeight *int64
 	// BundleDirectory, if set, receives NAME.json for each key that is handed over during a halt.
 	BundleDirectory string
 	// ReportProgress, if set, is called on each change, with what each unfinished key is waiting for.
@@ -53,8 +56,9 @@ func copyKeys(
 	if name := source.GetRegistry().Cluster.Name; name == target.GetRegistry().Cluster.Name {
 		return nil, fmt.Errorf("source and target are both called %q, expected two clusters with different names", name)
 	}
+	statement := PinOptions{MayStopSigning: true, FormerHeight: options.FormerHeight}
 	keys, err := source.findKeys(options.Keys)
-	if err != nil {
+	if err := errors.Join(err, statement.validate()); err != nil {
 		return nil, err
 	}
 	// Each home stretches its own passphrase. If the target's store is needed, its error is reported there.
@@ -76,7 +80,7 @@ func copyKeys(
 	}
 	defer unlockTarget()
 	target.synchronize(ctx, noKeys)
-	roots := target.newChange()
+	roots, hasReset := target.newChange(), false
 	for _, key := range keys {
 		root, found := source.GetRegistry().TrustRoots[key.ChainID]
 		pinned, isPinned := target.GetRegistry().TrustRoots[key.ChainID]
@@ -105,6 +109,16 @@ func copyKeys(
 			}
 			roots.Marks[key.ID()] = mark
 		}
+		if hasOtherGenesis {
+			if err := roots.closeRecoveredSlots(key, root, statement); err != nil {
+				return nil, err
+			}
+			hasReset = true
+		}
+	}
+	if options.FormerHeight != nil && !hasReset {
+		return nil, errors.New("the target has pinned no other genesis, so nothing was changed: " +
+			"omit --former-height here, and give it to `haltsafe signer pin`")
 	}
 	if err := target.mergeChange(roots); err != nil {
 		return nil, err

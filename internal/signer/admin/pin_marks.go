@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -160,6 +161,22 @@ func (c *change) closeFormerSlots(
 		"repeat with --stop-signing and --former-height HEIGHT, the last block of the former chain (at least %d), "+
 		"or with --former-height 0 if these keys never signed for it",
 		describeNames("key", unknownNames), genesisHash, max(existing.Height-1, 0))
+}
+
+// closeRecoveredSlots applies the statement of a recovery from a home that has pinned former. The target's own
+// does not suffice: the reset may have been postponed since, while the lost cluster continued to sign.
+func (c *change) closeRecoveredSlots(key registry.Key, former registry.TrustRoot, statement PinOptions) error {
+	if statement.FormerHeight == nil || *statement.FormerHeight < former.Height-1 {
+		return fmt.Errorf("key %q may have signed for genesis hash %v since the target pinned another, so nothing was "+
+			"changed: repeat with --former-height HEIGHT, the last block of the former chain (at least %d)",
+			key.Name, former.GenesisHash, max(former.Height-1, 0))
+	}
+	mark, heights := c.Marks[key.ID()], map[chain.Hash]int64{}
+	maps.Copy(heights, mark.UnusedHeights)
+	heights[former.GenesisHash] = max(heights[former.GenesisHash], statement.getUnusedHeight())
+	mark.UnusedHeights = heights
+	c.Marks[key.ID()] = mark
+	return nil
 }
 
 // saveMarksAboveChain covers what the keys have signed while a pin was on its way. The replicas do this too, but a
