@@ -15,5 +15,6 @@ another path, or names an unreadable or empty marker, no mark of that log counts
 **Cost:** Correcting a draft on homes that have never run with this release needs `--former-height 0`, or running replicas. A copy from
 before a change of the replica's own `XDG_STATE_HOME` names the former marker, so the manual says to move that one.
 
-**Open:** A home without `marker.json` must admit `key generate`, as after `signer init`. With another `XDG_STATE_HOME`, a few such commands
-compact its log past the replica's marker ([test](../test/known/home_without_marker.py)).
+**A second cause:** A home without `marker.json` must admit `key generate`, as after `signer init`. With another `XDG_STATE_HOME`, a few such commands
+compacted its log past the replica's marker, and it started as intact. Each start of a replica now advances the log's generation by 2^24, and a command
+still by one (`TestOfflineChangesDoNotHideRestoreFromUnknownMarker`, real binary). The format is unchanged.

@@ -26,3 +26,23 @@ func TestHomeThatIsRenamedBackCountsAsRestored(t *testing.T) {
 			jq -r '.keys[] | select(.name == "validator").state'`, "^"+step[1]+"$")
 	}
 }
+
+func TestOfflineChangesDoNotHideRestoreFromUnknownMarker(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
+	d.generateKey("main")
+	d.stop("main/a")
+	// The home of an earlier release has no marker.json.
+	d.Run("mv main/a backup; cp -a backup main/a; rm backup/marker.json")
+	d.start("main/a")
+	d.waitForReplicas("main")
+	d.stop("main/a")
+	d.Run(`rm -r main/a; mv backup main/a
+		for index in 1 2 3 4 5 6; do
+			XDG_STATE_HOME=$PWD/other-state haltsafe key generate spare$index --home $ADMIN --chain-id other
+		done`)
+	d.start("main/a")
+	state := d.waitForOutput(`haltsafe signer status --home $ADMIN --json |
+		jq -r '.keys[] | select(.name == "validator").state'`, "^(intact|restored)$")
+	require.Equal(t, "restored", state)
+}

@@ -39,6 +39,7 @@ func openLog(
 	for {
 		log, recovery, err := wal.OpenWithMarker(environment.FS, replicaHome.Join(home.DataDirectory), markerPath)
 		if err == nil {
+			log.SkipGenerations()
 			if err := replicaHome.RecordExternalMarker(markerPath); err != nil {
 				environment.Logger.Warn("cannot record the path of the external marker", "error", err)
 			}

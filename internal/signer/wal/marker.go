@@ -16,6 +16,13 @@ const (
 	markerFormat = "%020d %020d\n"
 )
 
+// generationStride exceeds the number of compactions that commands make while a replica is stopped.
+const generationStride = 1 << 24
+
+// SkipGenerations must precede a replica's first Compact. A command that cannot find the external marker may compact an
+// earlier copy of the log, which must stay behind that marker.
+func (l *Log) SkipGenerations() { l.lastBatch.generation += generationStride }
+
 // readMarker returns the later marker, or zero if there is none.
 func (l *Log) readMarker() batchID {
 	id := l.readMarkerFile(filepath.Clean(l.directory) + markerSuffix)
