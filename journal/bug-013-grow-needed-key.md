@@ -15,3 +15,5 @@ An independent check found two cases that the guard misses. With other power off
 member the first replica is in every majority, so the second now needs neither a statement nor a record, and such a halt ends by itself
 (`TestGrownClusterResumesHaltWithStateOfFirstReplica`). And a growth before the launch left a generated key restored; `grow` now tells the
 new replicas that it is new (`TestKeyThatWasGeneratedBeforeGrowthStartsChain`).
+
+A growth in the first second of a halt passes the guard too, and is the same case. With real processes, a key of 30% and 68% online, the chain resumed in 6 s.

@@ -185,6 +185,9 @@ end:
 #endif
 		if
 		:: meets_threshold ->
+#ifdef PROBE_ENTRY_BESIDE_ABSENT_KEY
+			assert(total[0] == EVERYBODY);
+#endif
 			is_member = true;
 			burned_position = get_maximum(burned_position, get_last_burned(proof_position));
 #ifndef NO_NONCE

@@ -11,6 +11,10 @@
 #ifndef OPERATOR
 #define OPERATOR 1
 #endif
+/* The validators that have no claim in force. */
+#ifndef UNCLAIMED
+#define UNCLAIMED 0
+#endif
 #define VALIDATORS 4
 #define EVERYBODY 15
 
@@ -51,7 +55,14 @@
 #define get_group(validator) get_operator(validator)
 #endif
 
-hidden byte meets_threshold, group, weight, group_weight, member;
+/* Whether the power outside one operator's unclaimed, intact keys is small enough for the exception of their entry. */
+#ifdef ENTRY_AT_ONE_HALF
+#define allows_entry(powers, other_power) (2 * other_power < get_total_power(powers))
+#else
+#define allows_entry(powers, other_power) (3 * other_power < get_total_power(powers))
+#endif
+
+hidden byte meets_threshold, group, weight, group_weight, member, other_power, is_entering;
 
 /* Sets meets_threshold. The models have no clock, so the grace period may end at any time. */
 inline apply_thresholds(powers, all_set, intact_set, continuous_set) {
@@ -61,7 +72,9 @@ inline apply_thresholds(powers, all_set, intact_set, continuous_set) {
 	for (member : 0 .. VALIDATORS - 1) {
 		group = get_group(member);
 		group_weight = get_weight(powers, all_set & group & ~continuous_set, intact_set & group & ~continuous_set);
-		meets_threshold = meets_threshold && ((all_set | group) == EVERYBODY || 3 * (weight - group_weight) > 2 * get_total_power(powers))
+		other_power = get_total_power(powers) - sum_power(powers, group & UNCLAIMED & intact_set & ~continuous_set);
+		is_entering = allows_entry(powers, other_power) && 3 * sum_power(powers, EVERYBODY & ~(all_set | group)) < other_power;
+		meets_threshold = meets_threshold && ((all_set | group) == EVERYBODY || is_entering || 3 * (weight - group_weight) > 2 * get_total_power(powers))
 	}
 #endif
 #ifdef NINE_TENTHS_SUFFICE
