@@ -43,6 +43,8 @@ type replication struct {
 	isCutOff atomic.Bool
 	// replyTime is a moving average, in nanoseconds.
 	replyTime atomic.Int64
+	// loggedHolder has confirmed the latest backup.
+	loggedHolder atomic.Value
 
 	mutex    sync.Mutex
 	requests map[uint64]*backupRequest
@@ -186,6 +188,9 @@ func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mus
 	}
 	m.markReplicated(transactions, m.replication.getConnection(holder))
 	m.replication.replaceHolder(previous, holder)
+	if m.replication.loggedHolder.Swap(holder) != holder {
+		m.options.Logger.Info("another peer holds the backups of new transactions", "holder", holder.String())
+	}
 	if sendTime, wasAsked := request.sendTimes[holder]; wasAsked {
 		m.replication.replyTime.Add((int64(time.Since(sendTime)) - m.replication.replyTime.Load()) / 8)
 	}
