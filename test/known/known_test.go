@@ -35,9 +35,11 @@ var expectedFailures = map[string]expectedFailure{
 	"slow_height.py":     {symptom: `a halt was reported after \d+ s, and the chain continued`},
 	"block_in_flight.py": {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
 
+	"new_log_beside_absent_peer.py":    {symptom: `halted with 75% online; resumed after the witness started: True`},
+	"recover_after_relaunch.py":        {symptom: `key signs: True; exit code 1`},
+	"stock_slow_election.py":           {symptom: `has_lease=False after \d+ blocks`, isRace: true},
 	"many_certificates.py":             {symptom: `the peak memory is \d+ MiB`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
-	"home_without_marker.py":           {symptom: `the record is intact, expected restored`},
 	"expired_root_after_pruning.py":    {symptom: `no signature within 30 s; .* a pin: True`, isRace: true},
 	"released_store_memory.py":         {symptom: `the peak memory is \d+ MiB`},
 	"rotation_at_bare_quorum.py":       {symptom: `the chain halted until the fourth validator returned`},
