@@ -16,8 +16,3 @@ outlasts each block, the node refuses new transactions.
 If no proposer's filter covers the skipped blocks, the transactions wait for
 [the hashes of those blocks](bug-replay-after-snapshot.md). Without the condition on the rules, a
 proposer of 2c8fdea executed one twice (`TestUncheckedTransactionsReachNoProposerOfAnEarlierRelease`).
-
-**Undone.** In a backlog, one client's transactions can commit out of order, because the holder forwards new ones to a proposer that lacks
-older ones (`test/known/external_order.py`). Holding new ones for the origin's next resend passed that case. But an independent check
-showed that a restart of the holder still reordered them, and that the resend's small budget made a node refuse 12% of a light load.
-A sound fix needs proposers to know each origin's sequence, which the protocol does not carry.

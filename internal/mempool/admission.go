@@ -207,6 +207,7 @@ func (m *Mempool) startForwarding(accepted *entry, from source) {
 	accepted.addedHeight = m.height
 	m.markLocal(accepted, from == sourceBackup)
 	m.recentDrops.Remove(accepted.hash)
+	m.linkPredecessor(accepted)
 	if !m.detectStall() && !m.isChainFull() {
 		m.queueForForwarding(accepted)
 	}

@@ -141,11 +141,13 @@ func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from
 		return Result{Err: err}
 	}
 	result := m.callCheckTx(ctx, transaction, abcitypes.CheckTxType_New)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// A transaction that this application refuses must not block its successors.
+	m.releaseSuccessors(transaction)
 	if !result.IsPending() {
 		return result
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	// A snapshot restore does not wait for checkMutex, and CheckTx may have waited for that restore.
 	if err := m.checkReplay(transaction, height); err != nil {
 		return Result{Err: err}
@@ -166,6 +168,10 @@ func (m *Mempool) precheckWithoutNonce(added *entry, from source, height int64) 
 	}
 	if err := m.precheckTransaction(added.transaction, from); err != nil {
 		return err
+	}
+	if from == sourcePeer && m.lacksPredecessor(added.transaction) {
+		m.deferTransaction(added.transaction)
+		return ErrBusy
 	}
 	return m.reserveSpace(added, from)
 }

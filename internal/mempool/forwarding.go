@@ -258,7 +258,12 @@ func encodeDestinations(destinations []chain.Address) (encoded [][]byte) {
 
 func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, nextHeight int64, destinations ...chain.Address) {
 	batch := &mempoolpb.Batch{Destinations: encodeDestinations(destinations), NextHeight: nextHeight}
-	for batch.Transactions = range splitBatches(transactions, maxBatchBytes) {
+	maxBytes := maxBatchBytes
+	if m.checker == nil {
+		maxBytes -= maxBatchTransactions * shortHashSize
+	}
+	for batch.Transactions = range splitBatches(transactions, maxBytes) {
+		batch.Predecessors = m.encodePredecessors(batch.Transactions)
 		m.host.Send(peer, transactionChannel, chain.MustMarshal(batch))
 	}
 }
@@ -288,6 +293,7 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	case batch.BackupId != 0:
 		m.handleBackupRequest(from, &batch)
 	}
+	m.storePredecessors(&batch)
 	costBytes := len(payload) + transitOverheadBytes*(1+len(batch.Transactions))
 	if batch.MustForward {
 		m.addTransitBatch(batch.Transactions, costBytes, batch.NextHeight)

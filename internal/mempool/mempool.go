@@ -91,6 +91,7 @@ type Mempool struct {
 	demand
 	dropLog
 	replayFilter
+	ordering
 	backups backupStore
 	// skippedHeight is that of the last SkipTo.
 	skippedHeight       int64
@@ -119,6 +120,7 @@ func New(host *p2p.Host, options Options) *Mempool {
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
 	m.initializeFilter()
+	m.initializeOrdering()
 	host.Register(transactionChannel, transactionLimits, m.handleBatch)
 	host.OnPeerChange(m.handlePeerChange)
 	return m

@@ -18,6 +18,8 @@ type entry struct {
 	transaction []byte
 	// hash is set only for a local entry.
 	hash chain.Hash
+	// predecessor is the previous local entry of a plain application.
+	predecessor *entry
 	// sequence numbers the entries in order of arrival.
 	sequence uint64
 	// account is nil if the application has no nonces, and once isNonceUsed is set.

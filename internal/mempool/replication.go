@@ -174,6 +174,7 @@ func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mus
 	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
 	defer cancel()
 	batch := m.newBackupBatch(transactions, mustForward)
+	batch.Predecessors = m.encodePredecessors(batch.Transactions)
 	request := &backupRequest{
 		payload: chain.MustMarshal(batch), replies: make(chan backupReply, maxBackupPeers),
 		sendTimes: map[p2p.ID]time.Time{},

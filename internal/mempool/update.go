@@ -71,6 +71,7 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	m.refreshNonces()
 	m.pruneTransit(committed)
 	blockBytes, localBytes := m.removeCommitted(committed)
+	m.advanceOrdering(committed, isSkip)
 	m.dropObsolete(missedBlocks)
 	m.dropInvalid()
 	m.compactEntries()
@@ -101,6 +102,8 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 		m.startRecheck()
 		// A proposer's CheckTx may refuse a transaction until it has seen all earlier ones.
 		forwardedHeight = m.height
+		// New transactions wait for the old ones, so a backlog that is never congestion must fit.
+		resendBytes += minBacklogBytes
 	}
 	m.requeueForwardedUpTo(forwardedHeight, resendBytes)
 	m.requeueHigherFees(forwardedHeight)
@@ -148,10 +151,11 @@ func (m *Mempool) dropObsolete(missedBlocks int64) {
 			pending.holder = nil
 			sendSignal(m.replication.repairSignal)
 		}
+		pending.predecessor = skipRemoved(pending.predecessor)
 		switch age := m.height - pending.addedHeight; {
 		case pending.isRemoved:
-		case !pending.isLocal && age > remoteLifetimeBlocks:
-			m.removeEntry(pending)
+		case !pending.isLocal && (age > remoteLifetimeBlocks || m.lacksPredecessor(pending.transaction)):
+			m.expireRemote(pending)
 		case pending.isNonceUsed:
 			m.dropEntry(pending, DropNonceUsed, "the sender's next nonce is higher")
 		case pending.gas > m.maxBlockGas || m.checkSize(pending.transaction, sourcePeer) != nil:

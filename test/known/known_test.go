@@ -48,7 +48,6 @@ var expectedFailures = map[string]expectedFailure{
 	"slash_of_later_stake.py":          {symptom: `the unbonding is 4750000 after the slash`},
 	"stock_copy_of_earlier_release.py": {symptom: `votes with two timestamps: `, isRace: true},
 	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
-	"external_order.py":                {symptom: `[1-9]\d* transactions committed after their successors`, isRace: true},
 	"single_holder_events.py":          {symptom: `the repaired block has the event 'forged'`},
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"sync_into_gap.py":                 {symptom: `the node waits: .*OfferSnapshot returned REJECT`, isRace: true},

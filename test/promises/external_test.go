@@ -199,3 +199,22 @@ func TestCheckTxDropsNoAcceptedTransaction(t *testing.T) {
 	})
 	run.requireCommitted(run.nodes[0], backlog...)
 }
+
+func TestBacklogWithoutNoncesCommitsInOrder(t *testing.T) {
+	t.Parallel()
+	run, _ := startExternalRun(t)
+	var writes [][]byte
+	// The later ones arrive once the holder has stopped forwarding the first 150.
+	for _, count := range []int{150, 5, 5, 5} {
+		for range count {
+			writes = append(writes, fmt.Append(nil, "write", len(writes)))
+		}
+		run.submitUntilAccepted(run.nodes[0], writes[len(writes)-count:]...)
+		run.waitForBlocks(run.nodes[0], 2)
+	}
+	var heights []int64
+	for _, write := range writes {
+		heights = append(heights, run.requireCommitted(run.nodes[1], write))
+	}
+	require.IsNonDecreasing(t, heights)
+}

@@ -35,9 +35,12 @@ type Batch struct {
 	// For an application without nonces: no block below this height holds the transactions. Zero if it is unknown.
 	NextHeight int64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
 	// The sender has dropped the transactions, and needs their backups no longer.
-	IsRelease     bool         `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
-	HashRequest   *HashRequest `protobuf:"bytes,8,opt,name=hash_request,json=hashRequest,proto3" json:"hash_request,omitempty"`
-	HashReply     *HashReply   `protobuf:"bytes,9,opt,name=hash_reply,json=hashReply,proto3" json:"hash_reply,omitempty"`
+	IsRelease   bool         `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	HashRequest *HashRequest `protobuf:"bytes,8,opt,name=hash_request,json=hashRequest,proto3" json:"hash_request,omitempty"`
+	HashReply   *HashReply   `protobuf:"bytes,9,opt,name=hash_reply,json=hashReply,proto3" json:"hash_reply,omitempty"`
+	// For an application without nonces, 8 bytes for each transaction: the start of the hash of the pending one that its
+	// origin accepted before it, or zeros.
+	Predecessors  []byte `protobuf:"bytes,10,opt,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +134,13 @@ func (x *Batch) GetHashRequest() *HashRequest {
 func (x *Batch) GetHashReply() *HashReply {
 	if x != nil {
 		return x.HashReply
+	}
+	return nil
+}
+
+func (x *Batch) GetPredecessors() []byte {
+	if x != nil {
+		return x.Predecessors
 	}
 	return nil
 }
@@ -386,7 +396,7 @@ var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\x8f\x03\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xb3\x03\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
@@ -399,7 +409,9 @@ const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"is_release\x18\a \x01(\bR\tisRelease\x12@\n" +
 	"\fhash_request\x18\b \x01(\v2\x1d.haltsafe.mempool.HashRequestR\vhashRequest\x12:\n" +
 	"\n" +
-	"hash_reply\x18\t \x01(\v2\x1b.haltsafe.mempool.HashReplyR\thashReply\"w\n" +
+	"hash_reply\x18\t \x01(\v2\x1b.haltsafe.mempool.HashReplyR\thashReply\x12\"\n" +
+	"\fpredecessors\x18\n" +
+	" \x01(\fR\fpredecessors\"w\n" +
 	"\vHashRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x03R\vfirstHeight\x12\x1d\n" +

@@ -1,0 +1,141 @@
+package mempool
+
+import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+)
+
+const (
+	shortHashSize = 8
+	// maxOrderedTransactions exceeds the forwarded transactions that a pool holds.
+	maxOrderedTransactions = 1 << 17
+)
+
+// shortHash is the start of a transaction's hash. A collision can change only the order.
+type shortHash [shortHashSize]byte
+
+func computeShortHash(transaction []byte) shortHash {
+	hash := hashTransaction(transaction)
+	return shortHash(hash[:])
+}
+
+// ordering keeps each origin's order of arrival for an application without nonces. A holder forwards new transactions
+// while their origin resends older ones, so each names its predecessor, and a proposer checks it only after that one.
+type ordering struct {
+	lastLocal *entry
+	// predecessors holds the latest statement of a peer about each transaction.
+	predecessors *simplelru.LRU[shortHash, shortHash]
+	// resolved holds the transactions that need no waiting for: those that are in the pool, refused or committed.
+	resolved *simplelru.LRU[shortHash, struct{}]
+	// deferred holds forwarded transactions by their missing predecessor, until the next block.
+	deferred      map[shortHash][][]byte
+	deferredBytes int
+}
+
+func (o *ordering) initializeOrdering() {
+	// NewLRU fails only for a size below 1.
+	o.predecessors, _ = simplelru.NewLRU[shortHash, shortHash](maxOrderedTransactions, nil)
+	o.resolved, _ = simplelru.NewLRU[shortHash, struct{}](maxOrderedTransactions, nil)
+	o.deferred = map[shortHash][][]byte{}
+}
+
+// skipRemoved returns local or its nearest predecessor that is still pending, or nil.
+func skipRemoved(local *entry) *entry {
+	pending := local
+	for pending != nil && pending.isRemoved {
+		pending = pending.predecessor
+	}
+	return pending
+}
+
+// linkPredecessor requires the mutex.
+func (m *Mempool) linkPredecessor(local *entry) {
+	if m.checker == nil {
+		local.predecessor, m.lastLocal = skipRemoved(m.lastLocal), local
+	}
+}
+
+func (m *Mempool) encodePredecessors(transactions [][]byte) (encoded []byte) {
+	if m.checker != nil {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, transaction := range transactions {
+		var predecessor shortHash
+		if known := m.findEntry(transaction); known == nil || !known.isLocal {
+			predecessor, _ = m.predecessors.Peek(computeShortHash(transaction))
+		} else if known.predecessor = skipRemoved(known.predecessor); known.predecessor != nil {
+			predecessor = shortHash(known.predecessor.hash[:])
+		}
+		encoded = append(encoded, predecessor[:]...)
+	}
+	return encoded
+}
+
+func (m *Mempool) storePredecessors(batch *mempoolpb.Batch) {
+	if m.checker != nil || len(batch.Predecessors) != shortHashSize*len(batch.Transactions) {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, transaction := range batch.Transactions {
+		m.predecessors.Add(computeShortHash(transaction), shortHash(batch.Predecessors[index*shortHashSize:]))
+	}
+}
+
+// lacksPredecessor requires the mutex, as do the functions below.
+func (m *Mempool) lacksPredecessor(transaction []byte) bool {
+	if m.checker != nil {
+		return false
+	}
+	predecessor, _ := m.predecessors.Peek(computeShortHash(transaction))
+	return predecessor != shortHash{} && !m.resolved.Contains(predecessor)
+}
+
+// deferTransaction may drop transaction, which its origin repeats.
+func (m *Mempool) deferTransaction(transaction []byte) {
+	if m.deferredBytes += len(transaction) + transitOverheadBytes; m.deferredBytes <= maxInboxBlocks*m.maxBlockBytes {
+		predecessor, _ := m.predecessors.Peek(computeShortHash(transaction))
+		m.deferred[predecessor] = append(m.deferred[predecessor], transaction)
+	}
+}
+
+func (m *Mempool) releaseSuccessors(checked []byte) {
+	hash := computeShortHash(checked)
+	m.resolved.Add(hash, struct{}{})
+	if successors := m.deferred[hash]; successors != nil {
+		delete(m.deferred, hash)
+		m.addReceived(successors, m.height+1)
+	}
+}
+
+// advanceOrdering follows a block or a skip, after which the origins repeat what was deferred.
+func (m *Mempool) advanceOrdering(committed [][]byte, isSkip bool) {
+	if m.checker != nil {
+		return
+	}
+	clear(m.deferred)
+	m.deferredBytes = 0
+	if isSkip {
+		m.resolved.Purge()
+	}
+	for _, transaction := range committed {
+		m.resolved.Add(computeShortHash(transaction), struct{}{})
+	}
+	// A repetition of a pending transaction is not checked again, so the commits must not evict it.
+	for _, pending := range m.entries {
+		if !pending.isRemoved {
+			m.resolved.Add(computeShortHash(pending.transaction), struct{}{})
+		}
+	}
+}
+
+// expireRemote makes the successors of a forwarded entry expire too. They would precede its next copy.
+func (m *Mempool) expireRemote(expired *entry) {
+	if m.checker == nil {
+		m.resolved.Remove(computeShortHash(expired.transaction))
+	}
+	m.removeEntry(expired)
+}
