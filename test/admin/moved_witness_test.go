@@ -3,7 +3,9 @@
 package admin_test
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,7 +37,8 @@ func startMovedCluster(t *testing.T) (d *deployment, stopKeyHolderProxy func()) 
 	keyHolderHost := d.processes["main/a"].host
 	stopKeyHolderProxy = startProxy(t, keyHolderHost+":26680", keyHolderHost+":26681")
 	d.Start("moved-a", "haltsafe signer start --home moved/a --listen "+keyHolderHost+":26681")
-	d.Start("moved-w", "haltsafe signer start --home moved/w")
+	d.processes["moved/w"] = &process{commandLine: "haltsafe signer start --home moved/w"}
+	d.start("moved/w")
 	d.waitForStatus(`(?s)fenced on a, w.*confirm-moved`)
 	d.Run("haltsafe signer confirm-moved --home $ADMIN")
 	d.waitForOutput("cat logs/*-moved-a", "halt proof at")
@@ -63,4 +66,17 @@ func TestOneWitnessIsVetoedAfterDisplacement(t *testing.T) {
 	d.waitForOutput("cat logs/*-moved-w", displacementNotice)
 	d.start("standby")
 	d.waitForOutput("cat logs/*-main-w logs/*-moved-w", "event=vetoed")
+	isVetoed := func(name string) bool {
+		return bytes.Contains(bytes.Join(d.readFiles("logs/*-"+name), nil), []byte("event=vetoed"))
+	}
+	// A node repeats a veto for less than this duration.
+	require.Never(t, func() bool { return isVetoed("main-w") && isVetoed("moved-w") }, 5*time.Second, 100*time.Millisecond)
+	// While it runs, even the vetoed witness can displace the other.
+	if isVetoed("main-w") {
+		d.stop("main/w")
+	} else {
+		d.stop("moved/w")
+	}
+	d.waitForStatus("1 of 1 keys can sign")
+	require.NotEqual(t, isVetoed("main-w"), isVetoed("moved-w"))
 }
