@@ -102,7 +102,7 @@ func (s *state) isTrialExclusive(address Address) bool {
 }
 
 // keepsQuorum reports whether the validators that are present in votes keep a quorum beside exclusiveCount more keys
-// that do not vote. If all are present, waiting would gain nothing.
+// that do not vote. If all are present and no other key is on trial, waiting would gain nothing.
 func (s *state) keepsQuorum(votes []abcitypes.VoteInfo, exclusiveCount int64) bool {
 	var totalPower, absentPower int64
 	for index := range votes {
@@ -115,7 +115,8 @@ func (s *state) keepsQuorum(votes []abcitypes.VoteInfo, exclusiveCount int64) bo
 		}
 	}
 	addedPower := exclusiveCount * trialPower
-	isKept := len(votes) > 0 && (absentPower == 0 || 3*(absentPower+addedPower) < totalPower+addedPower)
+	isKept := len(votes) > 0 &&
+		(absentPower == 0 && exclusiveCount == 1 || 3*(absentPower+addedPower) < totalPower+addedPower)
 	s.IsSetProvisional = s.IsSetProvisional || !isKept
 	return isKept
 }

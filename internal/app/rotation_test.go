@@ -141,6 +141,23 @@ func TestTrialAfterJailCountsTrialsThatHaveJustBegun(t *testing.T) {
 		"10 of 15 units are no quorum")
 }
 
+func TestTrialsAfterJailKeepTheQuorumIfAllOthersVote(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	require.Zero(t, network.execute(4, transaction.KindCreateValidator, 4, 100))
+	network.absent = map[Address]bool{getAddress(0): true, getAddress(4): true, getAddress(20): true, getAddress(21): true}
+	network.finalizeBlocks(16)
+	network.state.Params.MaxMissedBlocks = network.state.Params.DowntimeWindowBlocks
+	require.Zero(t, network.execute(1, transaction.KindUndelegate, 1, 800))
+	require.Zero(t, network.execute(2, transaction.KindUndelegate, 2, 800))
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	require.Zero(t, network.rotateKey(4, 4, 21))
+	require.Zero(t, network.execute(4, transaction.KindUnjail, 4, 0))
+	network.finalizeBlocks(4)
+	require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
+	require.Equal(t, []int64{0, 1}, []int64{network.getNextPower(20), network.getNextPower(21)},
+		"4 of 6 units are no quorum")
+}
+
 func TestNoTrialStartsBeforeTheFirstCommit(t *testing.T) {
 	network := startChain(t, vfs.NewMem(), newTestGenesis())
 	require.Zero(t, network.rotateKey(0, 0, 20))
