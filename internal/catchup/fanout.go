@@ -200,5 +200,7 @@ func (c *client) pollPeers(
 
 // refreshPeers learns which blocks some peers hold. Gossip reports only the heights of those that are ahead.
 func (c *client) refreshPeers(ctx context.Context) {
-	c.pollPeers(ctx, isAnyPeer, &catchuppb.Request{Kind: catchuppb.Request_STATUS}, func(*reply) bool { return true })
+	c.pollPeers(ctx, isAnyPeer, &catchuppb.Request{Kind: catchuppb.Request_STATUS}, isAnyReply)
 }
+
+func isAnyReply(*reply) bool { return true }

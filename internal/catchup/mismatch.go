@@ -41,6 +41,8 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 				startTime = s.config.Now()
 			}
 			err = s.startChain(ctx, s.config.Now().Sub(startTime) > initChainTimeout)
+		case errors.Is(mismatch.Cause, execution.ErrRestorePending):
+			err = s.syncEmptyApplication(ctx)
 		case errors.Is(mismatch.Cause, execution.ErrApplicationAhead):
 			err = s.followApplication(ctx, mismatch.ApplicationHeight)
 		case errors.As(mismatch.Cause, &damage):
@@ -91,13 +93,24 @@ func (s *Syncer) startChain(ctx context.Context, hasTimedOut bool) error {
 	// Other empty nodes say nothing about the chain. Only a launch needs the guess, so only validators make it.
 	mayGuess := s.hasKey() || !s.config.ExpectsPeers ||
 		s.peers.hasPeer(func(status *peerStatus) bool { return status.isInitialized })
-	isAtGenesis := max(s.peers.getMaxHeight(), s.config.Trusted.Height) == 0 &&
-		(hasTimedOut && mayGuess || s.config.MayCommit(1))
-	switch {
-	case isAtGenesis || s.canFetchBlock(ctx, 1):
+	if max(s.peers.getMaxHeight(), s.config.Trusted.Height) == 0 && (hasTimedOut && mayGuess || s.config.MayCommit(1)) {
 		return s.config.Executor.RepeatHandshake(ctx)
-	case s.peers.countPeers(hasPruned(1)) > 0:
-		return s.replacePrunedBlocks(ctx, 1)
+	}
+	return s.syncEmptyApplication(ctx)
+}
+
+// syncEmptyApplication executes blocks only if those of peers lead to the chain's height. Many applications restore
+// a snapshot only while they are empty.
+func (s *Syncer) syncEmptyApplication(ctx context.Context) error {
+	switch height := s.getHeight() + 1; {
+	case s.gapHeight > 0 && !s.canFetchBlock(ctx, s.gapHeight):
+		return s.replacePrunedBlocks(ctx, s.gapHeight)
+	case s.canFetchBlock(ctx, height):
+		if s.gapHeight = s.findProvenGap(ctx, height); s.gapHeight == 0 && ctx.Err() == nil {
+			return s.config.Executor.RepeatHandshake(ctx)
+		}
+	case s.peers.countPeers(hasPruned(height)) > 0:
+		return s.replacePrunedBlocks(ctx, height)
 	}
 	return nil
 }

@@ -107,7 +107,7 @@ func (s *Syncer) repairRange(ctx context.Context, damage store.Damage) error {
 	mayHoldPart := func(status *peerStatus) bool {
 		return status.base <= damage.LastHeight && status.height >= damage.FirstHeight
 	}
-	replies := s.client.pollPeers(ctx, mayHoldPart, newRangeRequest(damage), func(*reply) bool { return true })
+	replies := s.client.pollPeers(ctx, mayHoldPart, newRangeRequest(damage), isAnyReply)
 	slices.SortFunc(replies, func(a, b *reply) int { return cmp.Compare(b.IntactLastHeight, a.IntactLastHeight) })
 	for _, answer := range replies {
 		if peerErr := s.repairBatch(ctx, answer, damage); isFinal(peerErr) {

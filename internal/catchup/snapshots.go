@@ -46,11 +46,11 @@ func (s *Syncer) replacePrunedBlocks(ctx context.Context, minHeight int64) error
 
 // watchForNextBlock returns a context that ends once the node has a verified block after its current height. One
 // peer's word suffices to start the search for a snapshot, and must not keep the node from the blocks of another.
-func (s *Syncer) watchForNextBlock(ctx context.Context) (context.Context, context.CancelFunc) {
+func (s *Syncer) watchForNextBlock(ctx context.Context, minHeight int64) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	state := s.config.Executor.State()
-	if mismatch := s.config.Executor.GetMismatch(); mismatch != nil && mismatch.ApplicationHeight != state.Height {
-		return ctx, cancel // The application cannot execute that block.
+	state, mismatch := s.config.Executor.State(), s.config.Executor.GetMismatch()
+	if minHeight > state.Height+1 || mismatch != nil && mismatch.ApplicationHeight != state.Height {
+		return ctx, cancel // That block leads into a gap, or the application cannot execute it.
 	}
 	go func() {
 		defer cancel()
@@ -72,7 +72,7 @@ func (s *Syncer) watchForNextBlock(ctx context.Context) (context.Context, contex
 }
 
 func (s *Syncer) restoreAnyOffer(ctx context.Context, minHeight int64) error {
-	searchContext, cancel := s.watchForNextBlock(ctx)
+	searchContext, cancel := s.watchForNextBlock(ctx, minHeight)
 	defer cancel()
 	if s.hasBuiltInApplication() {
 		ctx = searchContext // Only this application can always abandon a restore.

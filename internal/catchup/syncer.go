@@ -93,7 +93,9 @@ type Syncer struct {
 	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.
 	prunedHeight int64
 	snapshotTime time.Time
-	// fetchTimes holds when canFetchBlock last obtained each block. Only a mismatch adds heights, two for each gap.
+	// gapHeight is the last result of findProvenGap.
+	gapHeight int64
+	// fetchTimes holds when canFetchBlock last obtained each block. Only a mismatch adds heights, a few for each gap.
 	fetchTimes map[int64]time.Time
 }
 

@@ -39,7 +39,7 @@ func (e *Executor) runHandshake(ctx context.Context, mayInitialize bool) error {
 	switch {
 	case err == nil:
 		e.markReady()
-	case errors.Is(err, ErrUninitialized) || errors.Is(err, ErrApplicationAhead) ||
+	case errors.Is(err, ErrUninitialized) || errors.Is(err, ErrRestorePending) || errors.Is(err, ErrApplicationAhead) ||
 		errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged):
 		e.mismatch.Store(&Mismatch{ApplicationHeight: info.LastBlockHeight, Cause: err})
 	default:
@@ -84,15 +84,37 @@ func (e *Executor) alignApplication(ctx context.Context, height int64, appHash [
 	// ABCI repeats InitChain until the first commit. Only the built-in application has a checkpoint of height 0.
 	hasGenesisCheckpoint := e.hasCheckpointBarrier && len(appHash) > 0 && head != nil && len(head.AppHash) > 0
 	if height == 0 && !hasGenesisCheckpoint {
-		if !mayInitialize && blockStore.Height() == 0 {
-			return ErrUninitialized
+		err := e.checkInitChainDeferral(mayInitialize)
+		if err != nil {
+			return err
 		}
-		var err error
 		if appHash, err = e.initializeChain(ctx); err != nil {
 			return fmt.Errorf("InitChain: %w", err)
 		}
 	}
 	return e.replayBlocks(ctx, height, appHash)
+}
+
+// checkInitChainDeferral returns why an external application must stay empty: it may need a snapshot, and may be
+// unable to replace a state.
+func (e *Executor) checkInitChainDeferral(mayInitialize bool) error {
+	blockStore := e.config.Store
+	if !mayInitialize && blockStore.Height() == 0 {
+		return ErrUninitialized
+	}
+	if e.hasCheckpointBarrier {
+		return nil
+	}
+	for _, damage := range blockStore.ListDamage() {
+		if _, _, err := blockStore.LoadBlock(damage.FirstHeight); err != nil {
+			return err
+		}
+	}
+	target, err := blockStore.LoadRestoreTarget()
+	if !mayInitialize && err == nil && target.State.Height > blockStore.Height() {
+		return ErrRestorePending
+	}
+	return nil
 }
 
 // finishInterruptedRestore moves the store to a snapshot that the application restored before a crash.

@@ -13,6 +13,8 @@ import (
 var (
 	// ErrUninitialized means that InitChain is deferred, because it must not precede a snapshot.
 	ErrUninitialized = errors.New("InitChain has not run")
+	// ErrRestorePending means that an empty application gets no replay, because the node has last needed a snapshot.
+	ErrRestorePending = errors.New("a snapshot restore is unfinished")
 	// ErrApplicationAhead means that the store has lost blocks that the application has committed.
 	ErrApplicationAhead = errors.New("it is above the block store")
 	// ErrGenesisReplaced means that a deferred InitChain changed the validators or parameters with which the node
@@ -23,7 +25,7 @@ var (
 // Mismatch describes an application that does not hold the store's state, and cannot get it without peers.
 type Mismatch struct {
 	ApplicationHeight int64
-	// Cause matches ErrUninitialized, ErrApplicationAhead, or the store's ErrPruned or ErrDamaged.
+	// Cause matches ErrUninitialized, ErrRestorePending, ErrApplicationAhead, or the store's ErrPruned or ErrDamaged.
 	Cause error
 }
 

@@ -118,6 +118,9 @@ func (e *Executor) transferSnapshot(ctx context.Context, snapshot Snapshot) erro
 		return fmt.Errorf("OfferSnapshot: %w", err)
 	case offer.Result == abci.ResponseOfferSnapshot_ABORT:
 		return fmt.Errorf("OfferSnapshot: %w", errAborted)
+	case offer.Result == abci.ResponseOfferSnapshot_REJECT && !e.hasCheckpointBarrier:
+		return fmt.Errorf("%w: OfferSnapshot returned REJECT; if the application cannot replace its state, restart it "+
+			"with empty data", ErrSnapshotRejected)
 	case offer.Result != abci.ResponseOfferSnapshot_ACCEPT:
 		return fmt.Errorf("%w: OfferSnapshot returned %v", ErrSnapshotRejected, offer.Result)
 	}
