@@ -39,6 +39,13 @@ type BlockBuilt struct {
 	Duration time.Duration
 }
 
+// SlowBuild reports that a node of Proposer has finished a block for Round after more than Timeouts.Propose.
+type SlowBuild struct {
+	Height   int64
+	Round    int32
+	Proposer chain.Address
+}
+
 // BlockValidated reports that the node holds a complete block. Timely is false if the block's time
 // is too far ahead of the node's clock.
 type BlockValidated struct {
@@ -91,6 +98,7 @@ func (StartHeight) isEvent()      {}
 func (Proposal) isEvent()         {}
 func (Votes) isEvent()            {}
 func (BlockBuilt) isEvent()       {}
+func (SlowBuild) isEvent()        {}
 func (BlockValidated) isEvent()   {}
 func (BlockUnavailable) isEvent() {}
 func (BodyAnnounced) isEvent()    {}

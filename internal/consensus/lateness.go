@@ -26,19 +26,27 @@ func (m *Machine) updateReachability(event Reachability) {
 // observeArrival takes a proposal of round, or its valid block, that has just arrived or been built. buildDuration is
 // zero for that of another node.
 func (m *Machine) observeArrival(round int32, buildDuration time.Duration) {
-	height, late := &m.height, &m.height.lateness
-	isLate := round < m.round.number || round == m.round.number && m.round.hasExpiredTimeout
-	if isLate && round >= late.firstRound && height.timeoutSteps >= shortTimeoutSteps && height.presence.reachable != nil {
-		late.extension = min(maxTimeoutExtension, max(late.extension+m.config.Timeouts.Propose, buildDuration))
-		late.firstRound = round + 1
+	if m.isLate(round) && m.height.timeoutSteps >= shortTimeoutSteps {
+		m.extendTimeout(round, buildDuration)
 	}
 }
 
-// observeSilentProposer takes a round that has timed out without a proposal. A proposer that keeps voting may still
-// be building its block, which it can then no longer sign, so no other node would ever see that proposal arrive.
-func (m *Machine) observeSilentProposer() {
-	votes, proposer := m.round.votes, m.height.validators.ProposerAt(m.round.number)
-	if m.height.timeoutSteps == maxTimeoutSteps && m.hasVotedRecently(proposer) && !votes.skips.voters.Has(proposer) {
-		m.observeArrival(m.round.number, 0)
+// observeSlowBuild counts as a late proposal, which a proposer that has voted can no longer sign. Silence does not,
+// since the turns of hung applications would then grow ever longer.
+func (m *Machine) observeSlowBuild(event SlowBuild) {
+	if event.Height == m.height.number && m.isLate(event.Round) && m.getProposerAddress(event.Round) == event.Proposer {
+		m.extendTimeout(event.Round, 0)
 	}
+}
+
+// isLate reports whether a proposal of round would be late now, and may add to the extension.
+func (m *Machine) isLate(round int32) bool {
+	hasExpired := round < m.round.number || round == m.round.number && m.round.hasExpiredTimeout
+	return hasExpired && round >= m.height.lateness.firstRound && m.height.presence.reachable != nil
+}
+
+func (m *Machine) extendTimeout(round int32, minExtension time.Duration) {
+	late := &m.height.lateness
+	late.extension = min(maxTimeoutExtension, max(late.extension+m.config.Timeouts.Propose, minExtension))
+	late.firstRound = round + 1
 }

@@ -48,21 +48,46 @@ func TestExtendTimeoutForLateProposalsUntilHalt(t *testing.T) {
 	}
 }
 
-// A proposer whose application is slow votes in its round, and an absent one does not.
-func TestSilentProposersExtendTimeoutOnlyIfTheyVote(t *testing.T) {
-	for _, isProposerVoting := range []bool{false, true} {
+// A proposer whose application is slow or hung votes in its round, and only the slow one announces a block later.
+func TestSilentProposersExtendTimeoutOnlyIfTheyFinishABlock(t *testing.T) {
+	for _, name := range []string{"absent", "hung", "slow", "other validator", "other height", "future round", "copies"} {
 		node := newTestNodeWithConfig(t, 7, RolePrimary, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1)
 		node.handle(Reachability{Reachable: chain.Bitmap{0xff}})
 		for round := range int32(20) {
 			voters := slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5, 6}, func(index int) bool {
 				validators := node.machine.height.validators
-				return !isProposerVoting && (index == validators.ProposerAt(round) || index == validators.ProposerAt(round+1))
+				return name == "absent" && (index == validators.ProposerAt(round) || index == validators.ProposerAt(round+1))
 			})
 			node.advanceClock(2 * time.Minute)
 			node.receiveVotes(round, chain.StepPrecommit, nilBlock, voters...)
 			node.advanceClock(3 * timeouts.FailedRound)
 			require.Equal(t, round+1, node.machine.Status().Round)
+			getProposer := node.machine.getProposerAddress
+			if event, found := map[string]SlowBuild{
+				"slow": {1, round, getProposer(round)}, "other validator": {1, round, getProposer(round + 1)},
+				"other height": {2, round, getProposer(round)}, "future round": {1, round + 2, getProposer(round + 2)},
+				"copies": {1, 1, getProposer(1)},
+			}[name]; found {
+				node.handle(event)
+			}
 		}
-		require.Equal(t, isProposerVoting, node.runSlowRound(3*timeouts.Propose, 0))
+		duration := 3 * timeouts.Propose
+		if name == "slow" || name == "copies" {
+			duration += timeouts.Propose
+		}
+		require.Equal(t, name == "slow", node.runSlowRound(duration, 0), name)
 	}
+}
+
+// The first third to time out ends a round, so the other nodes must extend their timeouts without an expiry.
+func TestSlowBuildExtendsTimeoutThatHasNotExpired(t *testing.T) {
+	node := newLightTestNode(t)
+	for round := range int32(4) {
+		node.failRound(round)
+		node.advanceClock(2 * timeouts.FailedRound)
+		node.handle(SlowBuild{Height: 1, Round: round, Proposer: node.machine.getProposerAddress(round)})
+	}
+	require.Zero(t, node.machine.height.timedOutRoundCount)
+	// Round 0 began before a quorum was reachable.
+	require.Equal(t, 3*timeouts.Propose, node.machine.height.lateness.extension)
 }

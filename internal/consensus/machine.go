@@ -154,6 +154,8 @@ func (m *Machine) recordEvent(event Event) {
 		m.addVotes(event.Group)
 	case BlockBuilt:
 		m.proposeBuiltBlock(event)
+	case SlowBuild:
+		m.observeSlowBuild(event)
 	case BlockValidated:
 		m.markBlockValidated(event)
 	case BlockUnavailable:

@@ -105,7 +105,6 @@ func (m *Machine) advanceRound() {
 	isSilent := m.round.hasExpiredTimeout && m.round.proposal == nil
 	if isSilent {
 		m.height.silentRoundCount++
-		m.observeSilentProposer()
 	}
 	if m.round.hasExpiredTimeout && (!isSilent || m.height.silentRoundCount > freeSilentRounds) {
 		m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)

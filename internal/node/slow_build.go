@@ -1,0 +1,35 @@
+package node
+
+import (
+	"encoding/binary"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/consensus"
+)
+
+// slowBuildNotice is sent in big-endian order.
+type slowBuildNotice struct {
+	Height int64
+	Round  int32
+}
+
+// announceSlowBuild tells all nodes that an external application is slow, and has not hung.
+func (n *node) announceSlowBuild(event consensus.BlockBuilt) {
+	if n.config.ProxyApp == "" || event.Duration <= consensus.DefaultTimeouts().Propose {
+		return
+	}
+	n.startTask(func() error {
+		payload, err := binary.Append(nil, binary.BigEndian, slowBuildNotice{event.Height, event.Round})
+		n.gossip.SendToValidator(slowBuildTopic, chain.Address{}, payload)
+		return err
+	})
+}
+
+func (h gossipHandler) handleSlowBuild(origin chain.Address, payload []byte) error {
+	var notice slowBuildNotice
+	if _, err := binary.Decode(payload, binary.BigEndian, &notice); err != nil {
+		return err
+	}
+	h.dispatchEvent(consensus.SlowBuild{Height: notice.Height, Round: notice.Round, Proposer: origin})
+	return nil
+}
