@@ -11,13 +11,17 @@ whatever the block, each late proposal or block extends the propose timeout of t
 and halts extend nothing, so the time to resume is unchanged. Publishing before the proposer's own `ProcessProposal` would only save a constant factor.
 
 If even a block of one transaction takes its proposer over 6 s, the round ends before a proposal exists, so each validator learned the duration only in its own turn,
-and a large set needed most of a rotation. A proposer that keeps voting, but lets the longest timeout expire, now extends it. A faulty proposer gains nothing,
-since a late proposal does the same. With 20 validators and 7 s, the block took 41 s; before, none came in 130 s.
+and a large set needed most of a rotation. A first fix counted each proposer that voted but stayed silent. Only the third that timed out first saw that, so with
+46 validators and 11 s no block came in 150 s. Counting silence everywhere would have lengthened the turn of each hung proposer too.
 
-**Open.** Only the nodes that time out first extend it, and none does if the proposer skips. With 46 validators and 11 s, no block came in 150 s
-(`test/known/slow_proposals.py`). Extending it everywhere must not make the turns of hung proposers grow too.
+A proposer whose external application took over 2 s now broadcasts that it has finished. Each node that has left the round counts that as a late proposal, which
+the key can no longer sign. The notice names no duration, so a faulty proposer gains no more than from a late proposal. The same block now takes 25 s.
 
-**Tests.** `TestHalveTransactionsAfterEachTimedOutRound`, `TestExtendTimeoutForLateProposalsUntilHalt`, `TestSilentProposersExtendTimeoutOnlyIfTheyVote`.
+**Limit.** Until it answers, a hung application looks like a slow one, and its node votes. Each such turn costs up to 6 s: about a minute for 15 in a row
+(`test/known/hung_proposers.py`). Any timeout adds up over enough turns, and a shorter one would fail healthy proposers in an overload.
 
-**Cost.** Each height starts over, so a slow application loses several rounds per block: about seven, and one more for each 2 s above 6 s.
+**Tests.** `TestHalveTransactionsAfterEachTimedOutRound`, `TestExtendTimeoutForLateProposalsUntilHalt`,
+`TestSilentProposersExtendTimeoutOnlyIfTheyFinishABlock`, `TestSlowBuildExtendsTimeoutThatHasNotExpired`.
+
+**Cost.** Each height starts over, so a block takes two to three times as long as a slow application needs to propose it.
 Keeping the extension for the next height would let one faulty proposer slow down every later failover.

@@ -9,10 +9,10 @@ After a sync from a trusted block, its signer asked for a pin.
 a state never repeats `InitChain`.
 
 **Fix:** The node keeps the result of `InitChain` in `config/initial_state`, with a checksum, and starts an empty store
-from it. A new machine can copy that file. Without it, status asks for a trusted block or a pin as before: nothing else
-connects the genesis file to any key.
+from it. A new machine can copy that file. Without it, as with a read-only `config/`, a node with a key falls back to
+its signer's trust root. Any other node's status asks for a trusted block.
 
-**Test:** `TestTrustValidatorsOfInitChainAfterLossOfData`.
+**Test:** `TestTrustValidatorsOfInitChainAfterLossOfData`, `TestVerifyStateFromSignersRootWithoutTheValidatorsOfInitChain`.
 
-A first version ignored a file that was copied after the first start, and only logged a failed write. Status now reports it
+A first version ignored a file that was copied after the first start, and only logged a failed write. A node without a key now reports it
 (`TestReportInitialStateThatCannotBeKept`).

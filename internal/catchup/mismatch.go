@@ -31,13 +31,15 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 	if problem := s.getApplicationProblem(); problem != "" {
 		s.config.Logger.Error("application and block store do not match", "problem", problem)
 	}
+	hint := time.AfterFunc(2*initChainTimeout, s.logInitChainWait)
+	defer hint.Stop()
 	for startTime := s.config.Now(); s.config.Executor.GetMismatch() != nil; {
 		s.client.refreshPeers(ctx)
 		var err error
 		var damage store.Damage
 		switch mismatch := s.config.Executor.GetMismatch(); {
 		case errors.Is(mismatch.Cause, execution.ErrUninitialized):
-			if !s.checkPeerContact() {
+			if !s.checkPeerContact() || !s.mayReplaceValidators() {
 				startTime = s.config.Now()
 			}
 			err = s.startChain(ctx, s.config.Now().Sub(startTime) > initChainTimeout)
@@ -60,6 +62,13 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 	s.isCatchingUp.Store(false)
 	s.setProblem("")
 	return nil
+}
+
+func (s *Syncer) logInitChainWait() {
+	if s.hasKey() && s.getApplicationProblem() == "" && s.peers.getMaxHeight() == 0 {
+		s.config.Logger.Warn("InitChain waits for a quorum or a peer with blocks; if it replaces the validators, " +
+			"start the signer and run `haltsafe signer pin` with --proxy-app")
+	}
 }
 
 // checkPeerContact reports whether the absence of blocks at peers means anything. An isolated node that ran

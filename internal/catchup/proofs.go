@@ -40,11 +40,16 @@ func (s *Syncer) fetchCheckpoint(ctx context.Context, peer p2p.ID, height int64)
 		return store.Checkpoint{}, err
 	}
 	link := proof.toLink()
+	checkGoal := func(a trustAnchor) error { return a.checkTrust(link, s.config.Now()) }
 	if trusted != nil && height <= trusted.state.Height {
 		err = s.verifyAncestor(ctx, peer, trusted, proof)
 	} else {
-		err = s.walkLinks(ctx, peer, anchor, height, s.config.Store.SaveLink,
-			func(a trustAnchor) error { return a.checkTrust(link, s.config.Now()) })
+		err = s.walkLinks(ctx, peer, anchor, height, s.config.Store.SaveLink, checkGoal)
+	}
+	if trusted == nil && errors.Is(err, errUntrusted) {
+		if anchor, found := s.obtainSignerAnchor(); found {
+			err = s.walkLinks(ctx, peer, anchor, height, s.config.Store.SaveLink, checkGoal)
+		}
 	}
 	if err == nil {
 		err = s.config.Store.SaveLink(link)

@@ -22,6 +22,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -54,6 +55,10 @@ type Config struct {
 	Now         func() time.Time
 	// GenesisState, if set, has the validators from which the links start.
 	GenesisState *chain.State
+	// GenesisValidatorsHash is that of the set in the genesis file, before InitChain.
+	GenesisValidatorsHash chain.Hash
+	// PollTrustRoot is that of the signer's client, or nil on a node without a key.
+	PollTrustRoot func() (root *proof.TrustRoot, isConnected bool)
 	// ExpectsPeers is set if the configuration names any peer.
 	ExpectsPeers bool
 	// Trusted replaces the node's own last block as the root of trust, until the node reaches it.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/haltsafe/haltsafe/internal/catchup"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -63,6 +64,20 @@ func (n *node) restoreInitialState(genesisHash chain.Hash) error {
 	return nil
 }
 
+// configureInitialTrust gives catch-up every source of the first validators.
+func (n *node) configureInitialTrust(config *catchup.Config) error {
+	assumed, err := n.genesis.NewState()
+	if err != nil {
+		return err
+	}
+	if n.signer != nil {
+		config.PollTrustRoot = n.signer.PollTrustRoot
+	}
+	config.GenesisValidatorsHash = assumed.Validators.Hash()
+	config.GenesisState, err = n.obtainInitialState()
+	return err
+}
+
 // obtainInitialState returns the state with the validators of block 1 as far as the node knows them, and keeps it if
 // they are not those of the genesis file.
 func (n *node) obtainInitialState() (*chain.State, error) {
@@ -79,7 +94,9 @@ func (n *node) obtainInitialState() (*chain.State, error) {
 	if !isSupplied || stored.Validators.Hash() == kept.Validators.Hash() {
 		return kept, nil
 	}
-	if err := configfile.WriteFile(getInitialStatePath(n.home), encodeInitialState(stored), 0o644); err != nil {
+	err = configfile.WriteFile(getInitialStatePath(n.home), encodeInitialState(stored), 0o644)
+	// A signer's trust root can take the place of the file.
+	if err != nil && n.signer == nil {
 		n.initialStateProblem = fmt.Sprintf("cannot keep the validators of InitChain, which a loss of data/ would "+
 			"need (%v); copy that file from another node", err)
 	}

@@ -1,21 +1,34 @@
-"""The two new nodes of a key, with external applications, reach only each other for 30 s, and then need a snapshot."""
+"""InitChain replaces the validators. The two new nodes of a key, whose new signer has only the genesis pin, reach only each
+other for a minute, and then need a snapshot. CONTROL=1 starts only one of them.
+"""
+import base64
+
 from harness.external import *
+
+
+class ReplacingApplication(Application):
+    public_key = None
+
+    def answer_request(self, kind, request):
+        return {2: {1: {1: self.public_key}, 2: 11}, 3: b"hash"} if kind == INIT_CHAIN else super().answer_request(kind, request)
 
 
 def check_sync():
     network = create_network({"validator": 10})
-    validator = network.nodes["validator"]
-    Application(validator)
+    validator, old_cluster = network.nodes["validator"], network.clusters[0]
+    ReplacingApplication.public_key = base64.b64decode(network.public_keys["validator"])
+    address = f"tcp://127.0.0.1:{ReplacingApplication(validator).server_address[1]}"
+    cluster = Cluster("new", ["new"], 1)
+    for pinned in (old_cluster, cluster):
+        pinned.run_admin("signer", "pin", "--genesis", "genesis.json", "--proxy-app", address)
     validator.set_config(retain_blocks=20)
     network.start_chain(height=40)
     validator.send_signal(signal.SIGSTOP)
-    cluster = network.clusters[0]
-    cluster.generate_keys(["new"])
     nodes = [network.add_node(home, cluster, "new", home == "second") for home in ("first", "second")[:1 if IS_CONTROL else 2]]
     for node in nodes:
-        Application(node)
+        ReplacingApplication(node)
         node.start()
-    time.sleep(40)
+    time.sleep(75)  # InitChain runs twice, each time after 30 s.
     validator.send_signal(signal.SIGCONT)
     wait_until(lambda: nodes[0].get_height() > 40 or not nodes[0].is_running(), 60)
     has_synced = nodes[0].get_height() > 40

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -23,6 +24,8 @@ type link struct {
 	current, previous *dialer
 	connection        *transport.Connection
 	lastError         error
+	// trustRoot is the last one that the replica has sent on connection.
+	trustRoot *proof.TrustRoot
 }
 
 // dialer connects to one address with one credential.
@@ -78,7 +81,7 @@ func (l *link) cancelPrevious() {
 
 func (c *Client) detachConnection(now time.Duration, link *link) {
 	if link.connection != nil {
-		link.connection = nil
+		link.connection, link.trustRoot = nil, nil
 		c.session.HandleDisconnected(now, link.endpoint)
 	}
 }
@@ -105,6 +108,7 @@ func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *di
 				}
 				c.session.HandleRoundTrip(link.endpoint, connection.MinRoundTrip())
 				for _, message := range messages {
+					link.recordTrustRoot(message.Control)
 					c.session.HandleFrame(now, link.endpoint, message)
 				}
 			})

@@ -34,6 +34,15 @@ func (r TrustRoot) IsReplacedBy(other TrustRoot) bool {
 	return r.GenesisHash != other.GenesisHash || r.Height == other.Height && r.Hash != other.Hash
 }
 
+// NewValidatorSet returns the set that signs Height.
+func (r TrustRoot) NewValidatorSet() (*chain.ValidatorSet, error) {
+	validators := make([]chain.Validator, len(r.Validators))
+	for index, validator := range r.Validators {
+		validators[index] = chain.Validator{PublicKey: validator.PublicKey, Power: validator.Power}
+	}
+	return chain.NewValidatorSet(validators)
+}
+
 // RootValidator is a member of a trusted validator set.
 type RootValidator struct {
 	PublicKey chain.PublicKey `json:"public_key"`
@@ -102,12 +111,8 @@ func chooseAnchor(root TrustRoot, known []*Height) (*anchor, error) {
 	if highest.validators != nil {
 		return highest, nil
 	}
-	validators := make([]chain.Validator, len(root.Validators))
-	for index, validator := range root.Validators {
-		validators[index] = chain.Validator{PublicKey: validator.PublicKey, Power: validator.Power}
-	}
 	var err error
-	highest.validators, err = chain.NewValidatorSet(validators)
+	highest.validators, err = root.NewValidatorSet()
 	if err != nil {
 		return nil, fmt.Errorf("the signer has no valid trust root for the chain; run `haltsafe signer pin`: %w", err)
 	}

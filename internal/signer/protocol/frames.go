@@ -153,6 +153,8 @@ type NodeControl struct {
 	Veto      *Veto             `json:"veto,omitempty"`
 	// Command relays a Retire or Handover between the two clusters of a migration.
 	Command *Command `json:"command,omitempty"`
+	// NeedsTrustRoot comes alone, and needs no Hello.
+	NeedsTrustRoot bool `json:"needs_trust_root,omitempty"`
 }
 
 // Hello attaches a connection to a key. The replica answers with its status, now and on each change.
@@ -219,6 +221,8 @@ type ReplicaControl struct {
 	// Attestation and Claim return the request with this replica's signatures.
 	Attestation *Attestation `json:"attestation,omitempty"`
 	Claim       *chain.Claim `json:"claim,omitempty"`
+	// TrustRoot answers NeedsTrustRoot with a proof.TrustRoot, which is zero before the first pin.
+	TrustRoot json.RawMessage `json:"trust_root,omitempty"`
 }
 
 // UploadPolicy spreads the upload of certificates, so that a cluster gets a few copies and not one per key.

@@ -140,6 +140,11 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 			if !key.IsUsableBy(connection.Remote) {
 				return fmt.Errorf("%v is not authorized for the key with ID %v", connection.Remote, message.Key)
 			}
+			if message.Control != nil && message.Control.NeedsTrustRoot {
+				root := protocol.EncodeJSON(s.home.GetRegistry().TrustRoots[key.ChainID].TrustRoot)
+				node.send(&protocol.ReplicaFrame{Key: message.Key, Control: &protocol.ReplicaControl{TrustRoot: root}})
+				continue
+			}
 			if !usedKeys[message.Key] {
 				usedKeys[message.Key] = true
 				s.recordStateChange(message.Key, "node %s connected", connection.Remote.Name)
