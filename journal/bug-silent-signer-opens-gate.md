@@ -5,15 +5,15 @@
 **How it showed.** The signer of a third of the power lost power, and its nodes kept running. All nodes committed a block 5.2 s later, after reporting
 the halt. That was about when the misbehaving node's ban ended, so it probably supplied the last precommit.
 
-**Cause.** A node stated `CanVote` until its silent signer connections timed out, after 3.5 s. Each such statement keeps the commit gates open for another
-2.5 s. `test/known/signer_outage.py` with `PRECOMMIT_DELAY_S = 5` showed it in 4 of 4 runs, and also on afc21b1.
+**Cause.** A node stated `CanVote` until its silent signer connections timed out, after 3.5 s. Each such statement keeps the commit gates open for another 2.5 s.
 
-**Fix, in part.** `CanVote` is false once a heartbeat is unanswered for 0.5 s, plus two round trips and the overload delay, unless a majority still answers.
-The node checks that four times a second. With delays of 4.3 and 5 s, none of 8 runs committed.
+**Fix.** A node signs a statement with `CanVote` only after a majority of its signer has answered a ping, later than the challenge arrived. It counts its own key as of
+the last such answer. The signed bytes are unchanged, so nodes of 2c8fdea accept and relay these statements. Their own keep the old bound until they upgrade.
 
-**Still open.** Noticing takes up to 1.75 s, so the bound is about 4.3 s and not the promised 2.5 s, and more in an overload. Closing that needs statements
-that carry the age of the signer's last answer, which changes their signed bytes. That was not tried.
+**Tried.** Withdrawing `CanVote` once a heartbeat is 0.5 s overdue left a bound of 4.3 s. It remains, to end the wait of pending statements. Signing the age of the last
+answer was rejected: a relay of 2c8fdea verifies and encodes only the fields that it knows, and would disconnect the sender.
 
-**Tests.** `TestKeyWithUnresponsiveSignerDoesNotOpenGate`, `TestConnectionIsUnresponsiveFromOverduePingUntilNextFrame`; `signer_outage.py` for the rest.
+**Tests.** `TestCanVoteNeedsSignerAnswerAfterChallenge`, `TestOwnKeyOpensGateOnlyFromSignersLastAnswer`, `TestKeyWithUnresponsiveSignerDoesNotOpenGate`.
 
-**Cost.** A validator whose signer stalls counts as unreachable about 2 s sooner, and can lose a turn to propose.
+**Cost.** A statement takes up to a round trip to the signer longer, plus 20 to 140 ms. A polled node pings each replica up to ten times a second. In an overload, an answer
+counts for the overload delay, like every other timeout, so the bound grows by that delay. A validator whose signer stalls counts as unreachable sooner.

@@ -79,8 +79,10 @@ type Options struct {
 	OnCongestedValidators func(height int64, congested, withholders chain.Bitmap)
 	// OnPreference reports a change of the node that should propose for this validator.
 	OnPreference func(Preference)
-	Hooks        Hooks
-	Logger       *slog.Logger
+	// Signer is nil on a node without a key.
+	Signer SignerProbe
+	Hooks  Hooks
+	Logger *slog.Logger
 }
 
 // links is what the parts of Gossip share. It needs no lock.
@@ -236,7 +238,7 @@ func newGossip(host *p2p.Host, options Options) *Gossip {
 	g.probeLimiter = rate.NewLimiter(rate.Every(minProbeInterval), 1)
 	g.RegisterTopic(siblingTopic, g.receiveSiblingReport)
 	g.messenger = newMessenger(g.links, g.deliverRouted)
-	g.statements = newPoller(g.links, g.receiveStatements)
+	g.statements = newPoller(g.links, g.receiveStatements, options.Signer)
 	return g
 }
 
@@ -258,6 +260,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 	}
 	goroutines.Go(func() { g.serveStoredBlocks(ctx) })
 	goroutines.Go(func() { g.statements.run(ctx) })
+	goroutines.Go(func() { g.statements.runSignerCheck(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -58,6 +58,8 @@ type poller struct {
 	own     atomic.Pointer[Statement]
 	timer   *time.Timer
 
+	signerCheck signerCheck
+
 	mutex     sync.Mutex
 	directory nodeDirectory
 	polls     map[chain.Hash]*poll
@@ -107,9 +109,10 @@ type challengeBatch struct {
 	startAt, startedAt time.Duration
 }
 
-func newPoller(links *links, deliver func([]Statement, bool)) *poller {
+func newPoller(links *links, deliver func([]Statement, bool), probe SignerProbe) *poller {
 	return &poller{
-		links: links, deliver: deliver, timer: newStoppedTimer(), polls: map[chain.Hash]*poll{},
+		signerCheck: signerCheck{probe: probe, wakeUp: make(chan struct{}, 1)},
+		links:       links, deliver: deliver, timer: newStoppedTimer(), polls: map[chain.Hash]*poll{},
 		floodLimiters: map[chain.Address]*floodLimiter{}, replayable: map[chain.Address]signedStatement{},
 		floodedNonces: newLRU[chain.Hash, struct{}](maxRememberedFloods),
 		batches: map[batchKey]*challengeBatch{
@@ -382,20 +385,36 @@ func (p *poller) addPoll(now time.Duration, nonce chain.Hash, requests []*reques
 	}
 	added.answerDelay = p.getBatchInterval(added.isPartial()) / 4
 	p.polls[nonce] = added
-	if own := p.signStatement(nonce); own != nil {
-		p.queueAnswer(now, added, answer{source: p.host.ID(), statements: own})
+	isDeferred := p.deferStatement(nonce, func(own []signedStatement) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.queueOwnAnswer(added, own)
+	})
+	if !isDeferred {
+		p.queueOwnAnswer(added, p.signStatement(nonce))
 	}
 	return added
 }
 
-// signStatement returns this node's statement, or none.
+func (p *poller) queueOwnAnswer(answered *poll, own []signedStatement) {
+	if own != nil {
+		p.queueAnswer(answered.startedAt, answered, answer{source: p.host.ID(), statements: own})
+	}
+}
+
+// signStatement returns this node's statement, or none, without an answer of the signer.
 func (p *poller) signStatement(root chain.Hash) []signedStatement {
+	return p.signCheckedStatement(root, p.signerCheck.probe == nil)
+}
+
+func (p *poller) signCheckedStatement(root chain.Hash, isSignerConfirmed bool) []signedStatement {
 	own := p.own.Load()
 	if own == nil || p.host.GetEndorsement() == nil {
 		return nil
 	}
 	node := newEndorsedNode(p.host.ID(), p.host.GetEndorsement(), p.host.GetValidator())
 	signed := signedStatement{Statement: *own, node: node}
+	signed.CanVote = own.CanVote && isSignerConfirmed
 	if own.BoundExpiry != 0 && platform.ReadBootClock() > own.BoundExpiry {
 		signed.PrecommitBound = -1
 	}
@@ -457,12 +476,16 @@ func (p *poller) handleChallenge(peer *peerState, challenge *gossippb.Challenge)
 	if err := chain.CopyExact("nonce", asked.nonce[:], challenge.Nonce); err != nil || !peer.challengeLimiter.Allow() {
 		return err
 	}
-	if len(challenge.KnownNodes) <= 2*maxNodesPerValidator*p.state.Load().Validators.Len() {
+	if challenge.Scope != gossippb.Scope_SCOPE_DIRECT &&
+		len(challenge.KnownNodes) <= 2*maxNodesPerValidator*p.state.Load().Validators.Len() {
 		asked.knownNodes = challenge.KnownNodes
 	}
 	isLying := p.hooks.ClaimsAllReachable != nil && p.hooks.ClaimsAllReachable()
 	if challenge.Scope == gossippb.Scope_SCOPE_DIRECT && len(p.router.listGuardedPeers()) == 0 && !isLying {
-		p.sendStatements(asked, nil, p.signStatement(asked.nonce))
+		send := func(own []signedStatement) { p.sendStatements(asked, nil, own) }
+		if !p.deferStatement(asked.nonce, send) {
+			send(p.signStatement(asked.nonce))
+		}
 		return nil
 	}
 	p.mutex.Lock()

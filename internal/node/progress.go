@@ -56,6 +56,7 @@ func (n *node) readCondition() core.Condition {
 		condition.IsSignerConnected = n.signer.HasConnectedMajority()
 		condition.IsSignerUnresponsive = n.signer.IsUnresponsive()
 		n.isSignerUnresponsive = condition.IsSignerUnresponsive
+		condition.SignerAnswerAge = n.signer.GetAnswerAge()
 		condition.IsSignerRestored = !majority.IsIntact
 		condition.Record = majority.Record
 		condition.RecordAge = majority.RecordAge

@@ -45,6 +45,8 @@ type Driver struct {
 	condition  Condition
 	statements statementTable
 	key        keyRecord
+	// signerAnswerTime is the latest time at which the signer is known to have run.
+	signerAnswerTime time.Duration
 	// resumeTime is the end of the last pause of this process.
 	resumeTime time.Duration
 	// awaitsQuorum is set from the start, or a halt, until the gate opens.

@@ -29,6 +29,8 @@ type Condition struct {
 	IsSignerReady, IsSignerConnected bool
 	// IsSignerUnresponsive is set while heartbeats are overdue on connections that have not timed out yet.
 	IsSignerUnresponsive bool
+	// SignerAnswerAge is the time within which a majority of the signer has answered a heartbeat.
+	SignerAnswerAge time.Duration
 	// IsSignerRestored is set while the signer's record may lack signatures, because its log was lost or copied.
 	IsSignerRestored bool
 	// RecordAge is the time since the start of the latest read that a majority of the signer has answered. Record, if

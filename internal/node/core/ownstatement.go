@@ -48,6 +48,7 @@ func (k *keyRecord) observeVote(vote chain.Message) {
 
 func (d *Driver) setCondition(condition Condition) {
 	d.condition = condition
+	d.signerAnswerTime = d.now - condition.SignerAnswerAge
 	d.key.readTime = d.now - condition.RecordAge
 	if condition.Record != nil {
 		d.key.mergeRecord(*condition.Record)
@@ -90,7 +91,11 @@ func (d *Driver) updateOwnStatement() {
 		d.emitEffect(SetOwnStatement{Statement: statement})
 	}
 	statement.SignedAfter = d.now
+	statement.CanVote = false
 	d.statements.addStatement(d.now, d.startTime, d.resumeTime, statement)
+	if d.ownStatement.CanVote {
+		d.statements.raiseVotingTime(statement.Validator, min(d.now, d.signerAnswerTime+d.condition.OverloadDelay))
+	}
 }
 
 // computePrecommitBound relies on the signer, since the node's own disk may be old. While the chain's pace stands in

@@ -20,3 +20,18 @@ func TestKeyWithUnresponsiveSignerDoesNotOpenGate(t *testing.T) {
 	n.handleEvent(Tick{Condition: readySigner})
 	require.EqualValues(t, firstHeight+1, n.commitHeight)
 }
+
+func TestOwnKeyOpensGateOnlyFromSignersLastAnswer(t *testing.T) {
+	n := startTestNode(useFirstKey)
+	for range 6 {
+		n.now += tickInterval
+		condition := readySigner
+		condition.SignerAnswerAge = n.now - n.driver.startTime
+		n.handleEvent(Tick{Condition: condition})
+	}
+	n.receiveStatements(3, 0, newStatementAt(firstHeight))
+	n.receivePrecommits()
+	require.Zero(t, n.commitHeight)
+	n.handleEvent(Tick{Condition: readySigner})
+	require.EqualValues(t, firstHeight+1, n.commitHeight)
+}

@@ -108,6 +108,12 @@ func (t statementTable) addStatement(now, confirmationTime, resumeTime time.Dura
 	t[statement.Validator] = summary
 }
 
+func (t statementTable) raiseVotingTime(validator chain.Address, votingTime time.Duration) {
+	summary := t.getSummary(validator)
+	summary.lastVotingTime = max(summary.lastVotingTime, votingTime)
+	t[validator] = summary
+}
+
 func (t statementTable) removeFormerValidators(state *chain.State) {
 	maps.DeleteFunc(t, func(validator chain.Address, _ statementSummary) bool {
 		_, isCurrent := state.Validators.IndexOf(validator)

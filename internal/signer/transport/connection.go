@@ -76,6 +76,8 @@ type Connection struct {
 	queueDelay atomic.Int64
 	// pendingPingTime is the time since opened of the first ping after the last received frame, or zero.
 	pendingPingTime atomic.Int64
+	// lastPingTime and answerTime, which GetAnswerAge describes, are times since opened.
+	lastPingTime, answerTime atomic.Int64
 	// connectDuration is the round trip of the TCP handshake at the end that dialed.
 	connectDuration time.Duration
 	overload        atomic.Pointer[overload.Monitor]
@@ -218,6 +220,7 @@ func (c *Connection) takeQueue() []byte {
 func (c *Connection) sendPing(extension time.Duration) {
 	now := time.Since(c.opened)
 	c.pendingPingTime.CompareAndSwap(0, int64(now))
+	c.lastPingTime.Store(int64(now))
 	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(now))
 	c.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(max(c.RoundTrip(), extension))))
 }
@@ -239,7 +242,7 @@ func (c *Connection) sendPings(interval time.Duration) {
 	if c.lifetime.Err() != nil {
 		return
 	}
-	extension := min(c.overload.Load().GetDelay()/2, maxPingExtension)
+	extension := c.getPingExtension()
 	c.sendPing(extension)
 	time.AfterFunc(interval+extension, func() { c.sendPings(min(2*interval, pingInterval)) })
 }
@@ -292,9 +295,11 @@ func (c *Connection) readBatch(reader *bufio.Reader, frames []Frame) ([]Frame, e
 			c.roundTrip.Store(int64(binary.BigEndian.Uint64(frame.Payload[8:])))
 			c.Send(kindPong, frame.Payload)
 		case frame.Kind == kindPong && len(frame.Payload) == pingSize:
-			roundTrip := int64(time.Since(c.opened)) - int64(binary.BigEndian.Uint64(frame.Payload))
+			pingTime := int64(binary.BigEndian.Uint64(frame.Payload))
+			roundTrip := int64(time.Since(c.opened)) - pingTime
 			previous := c.roundTrip.Swap(roundTrip)
 			c.minRoundTrip.Store(min(roundTrip, cmp.Or(c.minRoundTrip.Load(), roundTrip)))
+			c.answerTime.Store(pingTime + c.minRoundTrip.Load())
 			c.queueDelay.Store(min(roundTrip, previous) - min(c.minRoundTrip.Load(), int64(c.connectDuration)))
 		default:
 			frames = append(frames, frame)
