@@ -10,6 +10,6 @@ had two prevotes in that round.
 **Fix:** The first key holder no longer replaces its vote. The others still do: the first then holds the winner, and could release it
 without a write. Logging the replacement was not attempted, since `spec/stockslot.pml` does not model it.
 
-**Test:** `signer/lease` `TestResumeAfterLostSplitSignsOneVote`. `test/stock` `TestFirstKeyHolderSignsNoRivalOfItsLoggedVote`.
+**Test:** `signer/lease` `TestResumeAfterLostSplitSignsOneVote`.
 
-**Cost:** The halt is open again if the first key holder loses the slot.
+**Cost:** That reopened the halt, until [logging the winner](bug-lost-split-blocks-failover.md) replaced this fix.

@@ -11,5 +11,5 @@ refused that slot, and a chain that needed the key stayed halted.
 
 **Test:** `signer/lease` `TestLoserOfSplitSlotReturnsTheWinningVote`.
 
-**Open** if the loser is the first key holder (`test/known/stock_lost_split.py`): there this fix [signed twice](bug-adopted-vote-is-not-logged.md),
-and was undone. That replica needs the winner in its log, or the other key holder's word that it has logged the vote as issued.
+The first version [signed twice](bug-adopted-vote-is-not-logged.md). Now every key holder logs the winner, with a replicated ballot, before it releases it
+(`stockslot.pml`, `WINNER_IS_NOT_LOGGED`; `TestLoserLogsWinnerBeforeRelease`, `TestFirstKeyHolderRepeatsWinnerOfSplit`). That costs one flush for each query.

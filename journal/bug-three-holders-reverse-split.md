@@ -13,8 +13,13 @@ same ballot, or by being intact and ending below the slot. A key holder's peer p
 the first key holder's vote would not do: the third can release the second's vote without a write, and then lose its log.
 
 **Cost:** The slot stays closed, even if neither vote was released, so a chain that needs it stays halted.
-`test/known/stock_three_holders.py` shows that. Ending it needs the winner logged as issued on two replicas before its
-release. `spec/stockslot.pml` models only clusters with a witness.
+A key holder now logs its own vote as issued before the release, unless both peers hold it, at the cost of a flush. So a vote that a
+surviving replica has released is repeated (`TestThreeKeyHoldersRepeatWinnerAfterLogLoss`).
+
+The model then found another double signature: after the third had closed the tie, a restore of one rival left the other unopposed.
+Such a slot now stays closed (`LOST_LOG_IS_UNUSED`, `TestRestoredLogHidesNoTie`).
+
+**Open:** an undecided tie closes the slot if the third restarts, even with its log (`test/known/stock_three_holders.py`).
 
 **Test:** `TestThreeKeyHoldersSignNoLoserAfterLogLoss`, `TestTieOfThreeKeyHoldersNeedsRefutedRival`,
 `TestExportOfThreeKeyHoldersCarriesNoUndecidedVote`.

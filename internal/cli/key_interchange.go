@@ -98,6 +98,7 @@ func expandPaths(patterns []string, name string) (paths []string) {
 
 func newKeyExportCommand() *cobra.Command {
 	var formatName, keyPath, statePath string
+	var abandonedHeight int64
 	command := &cobra.Command{
 		Use:   "export NAME",
 		Short: "Retire a stock key, and write it with its history for another signer",
@@ -122,7 +123,7 @@ func newKeyExportCommand() *cobra.Command {
 					"haltsafe", key.Name)
 		}
 		source := describeChain(cluster, key.ChainID)
-		exported, err := cluster.ExportKey(command.Context(), names[0], func(current admin.KeyImport) error {
+		exported, err := cluster.ExportKey(command.Context(), names[0], abandonedHeight, func(current admin.KeyImport) error {
 			return interchange.CheckDestinations(format, statePath, keyPath, source, *current.Record, current.PrivateKey)
 		})
 		if err != nil {
@@ -142,5 +143,7 @@ func newKeyExportCommand() *cobra.Command {
 	addRequiredFlag(command, &formatName, "format", "cometbft, tmkms or haltsafe")
 	addRequiredFlag(command, &statePath, "state-file", "file that receives the history")
 	command.Flags().StringVar(&keyPath, "key-file", "", "file that receives the private key, unencrypted")
+	command.Flags().Int64Var(&abandonedHeight, "abandon-lock", 0,
+		"state that no node has committed the key's locked block at this height, and sign a prevote against it")
 	return command
 }

@@ -1,5 +1,5 @@
 """The only node with the locked block is lost. The manual's remedy, a move to a key file, leaves the chain halted if the
-standby is stopped before a substituted prevote has reached its peer port. CONTROL=1 stops it 3 s later.
+standby is stopped before a substituted prevote has reached its peer port. CONTROL=1 lets that prevote arrive.
 
 A privval socket stands for the lost primary.
 """
@@ -8,7 +8,7 @@ from harness.stock import *
 
 
 def check_export():
-    cluster, other, standby = Cluster(), Node("other"), Node("standby")
+    cluster, other, standby = Cluster(), Node("other"), Node("standby", True)
     public_key = cluster.generate_key()
     write_genesis([other, standby], {other.file_key: 3, public_key: 2})
     with socket.create_server("primary.sock", family=socket.AF_UNIX) as listener:
@@ -21,9 +21,18 @@ def check_export():
                 connection.sendall(encode_varint(len(request)) + request)
                 stream.read(read_varint(stream))
     cluster.attach_node(standby)
+    has_requested = threading.Event()
+
+    def pause_standby(vote):
+        if vote["slot"] == (1, 2, PREVOTE):
+            if not IS_CONTROL:
+                standby.process.send_signal(signal.SIGSTOP)
+            has_requested.set()
+
+    standby.proxy.on_request = pause_standby
     other.start(uses_signer=False)
     standby.start(other)
-    require_within(lambda: "1/2/prevote is signed for block" in Path("standby.log").read_text(), 60, "the refusal in round 2", 0.05)
+    require_within(has_requested.is_set, 60, "the request in round 2", 0.05)
     time.sleep(3 if IS_CONTROL else 1)
     print_log([(vote["slot"], vote["block"]) for vote in other.list_round_votes(public_key)], cluster.get_status_text())
     standby.stop()

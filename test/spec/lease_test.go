@@ -38,6 +38,9 @@ func TestStockSlot(t *testing.T) {
 		{"ballots ignore the epoch", "NO_EPOCH_NUMBER", conflictingVotes},
 		{"ballots ignore replication", "NO_REPLICATED_BALLOT", stalled},
 		{"the second key holder releases at once", "RELEASE_BEFORE_ISSUE_IS_LOGGED", conflictingVotes},
+		{"the loser of a split releases the winner at once", "WINNER_IS_NOT_LOGGED", conflictingVotes},
+		{"three key holders log only what the first lacks", "THREE_HOLDERS EPOCHS=2 FIRST_HOLDER_SUFFICES", stalled},
+		{"a lost log hides a tie", "THREE_HOLDERS EPOCHS=2 SUCCESSIVE_LOSSES LOST_LOG_IS_UNUSED", conflictingVotes},
 		{"the witness accepts the votes of a boundary", "WITNESS_APPLIES_BOUNDARY", stalled},
 		{"a peer proof overwrites an intact log", "PEERS_OVERRULE_OWN_LOG", stalled},
 	})

@@ -141,7 +141,11 @@ func TestMigrationCarriesNoRefusedPrevote(t *testing.T) {
 	n.startProxy(2)
 	n.startCluster("next")
 	n.requireFailure(migrateScript, "is unsigned and conflicts with its lock")
-	n.Run(exportScript + "cluster/admin")
+	for _, flag := range []string{"", " --abandon-lock 4"} {
+		n.requireFailure(exportScript+"cluster/admin"+flag, "add --abandon-lock 5")
+		n.Run("test ! -e key.json; test ! -e state.json")
+	}
+	require.Contains(t, n.Run(exportScript+"cluster/admin --abandon-lock 5; cat state.json"), "signature")
 }
 
 func TestPeerProofCompletesNoRefusedPrevote(t *testing.T) {
@@ -170,10 +174,10 @@ func TestPeerProofCompletesNoRefusedPrevote(t *testing.T) {
 	standby.requireLockedPrevote(2, blockY)
 }
 
-func TestFirstKeyHolderSignsNoRivalOfItsLoggedVote(t *testing.T) {
+func TestFirstKeyHolderRepeatsWinnerOfSplit(t *testing.T) {
 	t.Parallel()
-	standby, _ := splitPrecommit(t, 0)
-	require.Nil(t, standby.requestVote(cmtproto.PrecommitType, 5, 0, blockX), "a resume could choose the logged nil vote")
+	standby, precommit := splitPrecommit(t, 0)
+	require.Equal(t, precommit.Signature, standby.requestVote(cmtproto.PrecommitType, 5, 0, blockX).GetSignature())
 }
 
 func TestLoserOfSplitPrecommitKeepsTheLock(t *testing.T) {
@@ -200,4 +204,20 @@ func TestResumeKeepsLockOfPeers(t *testing.T) {
 	n.resumeAtHeight("cluster")
 	standby.waitForSigner()
 	standby.requireLockedPrevote(lease.RecentVoteCount+1, blockY)
+}
+
+func TestMigrationCarriesNoRefusedPrevoteBeforeLaterLock(t *testing.T) {
+	t.Parallel()
+	n := newProxiedNetwork(t)
+	standby, _ := n.missPrecommit(1, requestRivalPrevote)
+	n.startProxy(0)
+	n.startProxy(2)
+	standby.waitForSigner()
+	require.NotNil(t, standby.requestVote(cmtproto.PrecommitType, 5, 2, blockX))
+	n.startCluster("next")
+	n.Run(migrateScript)
+	standby.waitForSigner()
+	require.Nil(t, requestRivalPrevote(standby), "the key has prevoted against its lock")
+	standby.waitForSigner()
+	require.NotNil(t, standby.requestVote(cmtproto.PrecommitType, 5, 2, blockX))
 }

@@ -38,7 +38,6 @@ func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
 	rivals := make(chan []byte, 1)
 	go func() { rivals <- requestNilPrecommit(standby) }()
 	precommit := n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX)
-	// The next write of w would log the precommit as issued.
 	n.killReplicas("w", "a", "b")
 	n.mutexes[1].Unlock()
 	require.NotNil(t, precommit)
@@ -66,7 +65,7 @@ func TestThreeKeyHoldersSignNoLoserAfterLogLoss(t *testing.T) {
 		n, standby := loseDecidingLog(t)
 		n.restartCluster("true")
 		n.resumeAtHeight("cluster")
-		requireClosedPrecommit(t, standby)
+		requireWinningPrecommit(t, standby)
 	})
 	t.Run("Migration", func(t *testing.T) {
 		t.Parallel()
@@ -75,13 +74,14 @@ func TestThreeKeyHoldersSignNoLoserAfterLogLoss(t *testing.T) {
 		n.Run(migrateScript + " --prepare")
 		node := n.attachProbe("next", "a", "--rpc "+n.rpcURL)
 		n.Run(migrateScript)
-		requireClosedPrecommit(t, node)
+		requireWinningPrecommit(t, node)
 	})
 }
 
-func requireClosedPrecommit(t *testing.T, node *probe) {
+func requireWinningPrecommit(t *testing.T, node *probe) {
 	node.waitForSigner()
 	require.Nil(t, requestNilPrecommit(node), "the slot has a second signature")
 	node.waitForSigner()
+	require.NotNil(t, node.requestVote(cmtproto.PrecommitType, 5, 0, blockX), "the winner is not repeated")
 	require.NotNil(t, node.requestVote(cmtproto.PrevoteType, 5, 1, blockX))
 }

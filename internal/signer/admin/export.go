@@ -19,7 +19,10 @@ import (
 // Repeating it returns the same record. A key of a Haltsafe chain moves only by migration: it keeps
 // signing, and the result has its current record but no private key.
 // checkDestination sees a stock key and its current record while the key still signs.
-func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination func(KeyImport) error) (KeyImport, error) {
+// abandonedHeight, unless zero, states that no node has committed the block on which the key is locked at that height.
+func (a *Admin) ExportKey(
+	ctx context.Context, name string, abandonedHeight int64, checkDestination func(KeyImport) error,
+) (KeyImport, error) {
 	if err := a.waitForMajority(ctx); err != nil {
 		return KeyImport{}, err
 	}
@@ -48,7 +51,7 @@ func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination fun
 	if err := checkDestination(current[0]); err != nil {
 		return KeyImport{}, err
 	}
-	exports, err := a.exportKeys(ctx, []registry.Key{key}, &registry.Registry{})
+	exports, err := a.exportKeys(ctx, []registry.Key{key}, &registry.Registry{}, abandonedHeight)
 	if err != nil {
 		return KeyImport{}, err
 	}
@@ -62,7 +65,7 @@ func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination fun
 
 // exportKeys hands stock keys to the cluster of destination, which is an empty registry for a file.
 func (a *Admin) exportKeys(
-	ctx context.Context, keys []registry.Key, destination *registry.Registry,
+	ctx context.Context, keys []registry.Key, destination *registry.Registry, abandonedHeight int64,
 ) ([]KeyImport, error) {
 	exports, err := a.readKeys(keys)
 	if err != nil {
@@ -74,6 +77,7 @@ func (a *Admin) exportKeys(
 	}
 	defer unlock()
 	attempt := &exportAttempt{Admin: a, keys: keys, destination: destination, token: rand.Uint64() | 1}
+	attempt.abandonedHeight = abandonedHeight
 	// Whatever can refuse the export is checked while the keys still sign.
 	if _, err := attempt.readExports(ctx); err != nil {
 		return nil, err
@@ -107,6 +111,8 @@ type exportAttempt struct {
 	keys        []registry.Key
 	destination *registry.Registry
 	token       uint64
+	// abandonedHeight is that of ExportKey.
+	abandonedHeight int64
 	// transfers is nil until the keys are retired. It is not stored, so no repetition can pass a lease on again.
 	transfers map[protocol.KeyID]*lease.Transfer
 }
@@ -215,8 +221,8 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 	logs := collectLogs(e.GetRegistry().Cluster, statuses)
 	for _, slot := range logs.ListRecentSlots(record.HighWaterMark.Height) {
 		vote, found := logs.ChooseVote(slot)
-		// The target cluster takes every carried vote as issued. A key file has no lock.
-		isWithheld := found && !destination.IsZero() && isUnissuedAgainstLock(vote, record.Lock)
+		// The destination takes every carried vote as issued.
+		isWithheld := found && isUnissuedAgainstLock(vote, record.Lock)
 		isNotNeeded := func(status *protocol.KeyStatus) bool {
 			return status.IsChainIndependent || status.Lease.View.Height >= slot.Height
 		}
@@ -227,7 +233,12 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 			}
 		case isWithheld && slices.ContainsFunc(statuses, isNotNeeded):
 			export.LastIssued = nil
-		case isWithheld:
+		case isWithheld && destination.IsZero() && e.abandonedHeight != slot.Height:
+			return nil, fmt.Errorf("the last vote of key %q, %v, is unsigned and conflicts with its lock on block %v. "+
+				"Signing it forks the chain if any node has committed that block. Once the other validators confirm that "+
+				"none has, add --abandon-lock %d. Otherwise, %s",
+				key.Name, vote.Message, record.Lock.Block.Hash, slot.Height, describeRetirementRemedy(key))
+		case isWithheld && !destination.IsZero():
 			return nil, fmt.Errorf("key %q cannot migrate while its last vote, %v, is unsigned and conflicts with its lock: %s",
 				key.Name, vote.Message, describeRetirementRemedy(key))
 		}
@@ -235,9 +246,10 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 	return export, nil
 }
 
+// isUnissuedAgainstLock also applies a lock of a later round, which may have replaced an earlier one.
 func isUnissuedAgainstLock(vote lease.Vote, lock protocol.Lock) bool {
 	return vote.Ballot != lease.BallotIssued && vote.Step == chain.StepPrevote &&
-		lock.Height == vote.Height && lock.Round < vote.Round && lock.Block.Hash != vote.Block.Hash
+		lock.Height == vote.Height && vote.Round > 0 && lock.Block.Hash != vote.Block.Hash
 }
 
 func newExportedToFileError(key registry.Key) error {

@@ -87,7 +87,7 @@ func listKeyCommands() map[string]func(c *testCluster) testCommand {
 		"export": func(c *testCluster) testCommand {
 			c.generateKey("exported")
 			return testCommand{run: func(ctx context.Context, a *Admin) error {
-				return getError(a.ExportKey(ctx, "exported", func(KeyImport) error { return nil }))
+				return getError(a.ExportKey(ctx, "exported", 0, func(KeyImport) error { return nil }))
 			}, isApplied: matchKey("exported", func(key registry.Key) bool { return key.Export != nil })}
 		},
 		"migrate": func(c *testCluster) testCommand {

@@ -45,7 +45,7 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	if _, err := planAttachments(target.GetRegistry(), source.GetRegistry(), keys); err != nil {
 		return err
 	}
-	exports, err := source.exportKeys(ctx, keys, target.GetRegistry())
+	exports, err := source.exportKeys(ctx, keys, target.GetRegistry(), 0)
 	if err != nil {
 		return err
 	}

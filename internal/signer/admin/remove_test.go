@@ -142,7 +142,7 @@ func TestStatementRecoversRemovedKey(t *testing.T) {
 			return getError(c.admin.RotateCredential(c.t.Context(), DirectoryName, false))
 		},
 		"after an export": func(c *testCluster) error {
-			return getError(c.admin.ExportKey(c.t.Context(), "removed", func(KeyImport) error { return nil }))
+			return getError(c.admin.ExportKey(c.t.Context(), "removed", 0, func(KeyImport) error { return nil }))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

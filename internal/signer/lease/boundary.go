@@ -142,6 +142,18 @@ func (l Logs) isRefuted(rival Vote) bool {
 	return 2*refutationCount > l.ReplicaCount
 }
 
+func (l LogSummary) hasVoteAt(slot chain.Position) bool {
+	return slices.ContainsFunc(l.Votes[:], func(vote Vote) bool { return vote.Position == slot })
+}
+
+// MayHideRival reports whether a restored log may have lost a vote that was tied with vote. That matters once a third
+// key holder has closed the slot because of the tie.
+func (l Logs) MayHideRival(vote Vote) bool {
+	return !vote.Ballot.IsReplicated() && slices.ContainsFunc(l.Summaries, func(log LogSummary) bool {
+		return !log.IsIntact && !slices.Contains(log.Votes[:], vote)
+	})
+}
+
 // ChooseVote returns a recorded vote whose signature cannot be the second of slot.
 func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 	votes, isComplete := l.listVotes(slot)
@@ -157,6 +169,8 @@ func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 		mayHaveWon := l.LacksKeyHolder || l.HasOnlyKeyHolders && !l.isRefuted(rival)
 		return rival.Message != best.Message && (rival.Ballot == 0 || isSplit && mayHaveWon)
 	})
+	isClosed := func(log LogSummary) bool { return log.HighWaterMark.Compare(slot) >= 0 && !log.hasVoteAt(slot) }
+	isUndecided = isUndecided || l.HasOnlyKeyHolders && l.MayHideRival(best) && slices.ContainsFunc(l.Summaries, isClosed)
 	// A peer proof passes on every decided vote. So a log without one has skipped the slot, unless its replica is the
 	// third key holder of a split, in which no vote is replicated.
 	hasOnlySkips := l.isMajority() && best.Ballot > BallotRestored && (best.Ballot.IsReplicated() || l.HasWitness)

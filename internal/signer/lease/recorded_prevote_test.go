@@ -111,3 +111,27 @@ func TestStandbyGetsIssuedPrevoteAgainstLockAfterRestart(t *testing.T) {
 	require.Equal(t, protocol.OutcomeSigned, *outcome)
 	require.Len(t, n.signed[recordedPrevote], 1)
 }
+
+func TestLaterLockHidesNoEarlierLockAfterResume(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.recordRefusedPrevote(t)
+	outcome := n.sendVote(cluster.Replicas[1], chain.Position{Height: 4, Round: 3, Step: chain.StepPrecommit}, polkaBlock)
+	n.Advance(time.Second)
+	require.Equal(t, protocol.OutcomeSigned, *outcome)
+	// These votes displace the first precommit from those that a resume passes on.
+	for round := int32(4); round <= 5; round++ {
+		n.sendVote(cluster.Replicas[1], chain.Position{Height: 4, Round: round, Step: chain.StepPrevote}, polkaBlock)
+		n.Advance(time.Second)
+	}
+	n.stopCluster(cluster)
+	b := cluster.Restart(1, nil, "")
+	cluster.Restart(witnessIndex, nil, "")
+	n.Advance(20 * time.Second)
+	n.showChain(b, 3)
+	require.NoError(t, b.RunCommand(newResumeCommand(&lease.Halt{Height: 3, CoversEveryNode: true})))
+	n.Settle()
+	outcome = n.sendVote(b, recordedPrevote, otherBlock)
+	n.Advance(time.Second)
+	require.Empty(t, n.signed[recordedPrevote])
+	require.Equal(t, protocol.OutcomeClosed, *outcome)
+}

@@ -83,3 +83,32 @@ func TestResumeKeepsLockOfPeers(t *testing.T) {
 	require.Len(t, n.signed[prevote], 1)
 	require.Equal(t, polkaBlock.Hash, n.signed[prevote][0].Block.Hash)
 }
+
+func TestSecondResumeKeepsLockAfterLogLoss(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Round: 6, Step: chain.StepPrevote}
+	backups := copyDisks(cluster)
+	cluster.Replicas[1].Stop()
+	n.nodeID = primaryID
+	require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock))
+	// These votes displace the precommit from those that a resume passes on.
+	for round := int32(1); round < prevote.Round-1; round++ {
+		n.sendVote(cluster.Replicas[0], chain.Position{Height: 4, Round: round, Step: chain.StepPrevote}, polkaBlock)
+		n.Settle()
+	}
+	n.restartAndResume(cluster, 0, backups[0])
+	// The restored log is intact again once it accepts a vote.
+	n.nodeID = standbyID
+	n.sendVote(cluster.Replicas[0], chain.Position{Height: 4, Round: 5, Step: chain.StepPrevote}, polkaBlock)
+	n.Advance(2 * lease.NilTakeoverDelay)
+	n.stopCluster(cluster)
+	a := cluster.Restart(0, nil, "")
+	cluster.Restart(1, nil, "")
+	n.Advance(20 * time.Second)
+	n.showChain(a, 3)
+	require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
+	n.sendVote(a, prevote, otherBlock)
+	n.Advance(2 * lease.NilTakeoverDelay)
+	require.Len(t, n.signed[prevote], 1)
+	require.Equal(t, polkaBlock.Hash, n.signed[prevote][0].Block.Hash)
+}

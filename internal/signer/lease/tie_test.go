@@ -39,3 +39,15 @@ func TestTieOfThreeKeyHoldersNeedsRefutedRival(t *testing.T) {
 		})
 	}
 }
+
+func TestClosedSlotOfThreeKeyHoldersNeedsIntactThirdLog(t *testing.T) {
+	slot := chain.Position{Height: 5, Step: chain.StepPrevote}
+	votes := RecentVotes{{Message: chain.Message{Position: slot}, Ballot: NewBallot(1)}}
+	for _, isIntact := range []bool{false, true} {
+		summaries := []LogSummary{
+			{HighWaterMark: slot, IsIntact: true}, {HighWaterMark: slot, Votes: votes, IsIntact: true}, {IsIntact: isIntact},
+		}
+		_, found := Logs{Summaries: summaries, ReplicaCount: 3, HasOnlyKeyHolders: true}.ChooseVote(slot)
+		require.Equal(t, isIntact, found)
+	}
+}

@@ -30,6 +30,7 @@ const (
 func (l *link) redeliverVotes(ctx context.Context, refusals <-chan *privvalproto.SignVoteRequest) {
 	defer l.redeliveryHeight.Store(0)
 	var refused []*privvalproto.SignVoteRequest
+	delay := redeliveryInterval
 	for {
 		select {
 		case <-ctx.Done():
@@ -39,7 +40,12 @@ func (l *link) redeliverVotes(ctx context.Context, refusals <-chan *privvalproto
 				return earlier.GetVote().GetHeight() != request.GetVote().GetHeight()
 			})
 			refused = append(refused[max(0, len(refused)-maxRefusedVotes+1):], request)
-		case <-time.After(redeliveryInterval):
+			// The lock may have replaced this prevote with one that no node has, and that a key file could not repeat.
+			if vote := request.GetVote(); vote.GetType() == cmtproto.PrevoteType && vote.Round > 0 {
+				delay = 0
+			}
+		case <-time.After(delay):
+			delay = redeliveryInterval
 			if len(refused) > 0 && l.requester.isDecidingHeight(refused[0].GetVote().GetHeight()) {
 				refused = l.repeatRequests(ctx, refused)
 				l.redeliveryHeight.Store(0)

@@ -125,7 +125,7 @@ func (r *Replica) awaitRelease(entry *safety.Entry, request *request) {
 	key, slot := request.key, getSlot(entry)
 	if !entry.IsIssued() && r.isLost(key, entry) {
 		// A stock node cannot skip the slot, so it needs the vote that has won.
-		if r.mayReplaceLostVote(key) {
+		if key.Stock {
 			r.queryClosedSlot(request)
 		} else {
 			r.refuseLost(entry, request)

@@ -54,7 +54,7 @@ func (r *Replica) answerQuery(peer *peer, key *keyState, entry *safety.Entry, qu
 		answer.SignPayload = entry.SignPayload
 		answer.Durable = true
 		answer.Issued = entry.IsIssued()
-		answer.Lock = key.getLockBefore(entry.Position)
+		answer.Lock = key.getHighestLock(entry.Position)
 	}
 	r.sendVote(peer, key, answer)
 }
@@ -70,6 +70,10 @@ func (r *Replica) handleQueryAnswer(key *keyState, sender safety.Sender, vote *p
 		if entry := key.NoteQueryAnswer(sender, vote); entry != nil {
 			getSlot(entry).waiters = key.closedSlot.waiters
 			key.closedSlot = closedSlot{}
+			if !entry.IsIssued() {
+				getSlot(entry).isJustified = true
+				r.pending.addVote(key, entry)
+			}
 			r.releaseSignature(key, entry)
 			return
 		}

@@ -38,7 +38,8 @@ func (r *Replica) acknowledgeVote(peer *peer, key *keyState, entry *safety.Entry
 	}
 	vote := protocol.PeerVote{AcceptRequest: *request, Durable: true}
 	if key.isLockablePrevote(entry.Position) {
-		vote.AcceptRequest, vote.Issued, vote.Lock = entry.AcceptRequest, entry.IsIssued(), key.getLockBefore(entry.Position)
+		vote.AcceptRequest, vote.Issued = entry.AcceptRequest, entry.IsIssued()
+		vote.Lock = key.getHighestLock(entry.Position)
 	}
 	r.sendVote(peer, key, vote)
 }
@@ -69,7 +70,7 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 	}
 	key.notePeerLock(vote.Lock)
 	entry := key.FindEntry(vote.Position)
-	mayHaveLost := entry != nil && !entry.IsIssued() && entry.SignPayload != vote.SignPayload && r.mayReplaceLostVote(key)
+	mayHaveLost := entry != nil && !entry.IsIssued() && entry.SignPayload != vote.SignPayload && key.Stock
 	switch {
 	case vote.Query:
 		r.answerQuery(peer, key, entry, vote)

@@ -127,14 +127,15 @@ func (r *Replica) retryDeferred(key *keyState) {
 	}
 }
 
-// mayReplaceLostVote reports whether this replica may sign the winner of a split slot while its log has the loser. The
-// first key holder may not, since lease.Logs.ChooseVote prefers its logged vote. If another one has lost, the first
-// holds the winner, and could itself release it without a write.
-func (r *Replica) mayReplaceLostVote(key *keyState) bool {
-	return key.Stock && r.config.Index != r.getFirstKeyHolder()
+// mayLoseTie reports whether a key holder may have logged a rival of entry that lease.Logs.ChooseVote does not rank
+// below it. Only with a witness does the first key holder win a tie.
+func (r *Replica) mayLoseTie(entry *safety.Entry) bool {
+	witnesses := r.config.Witnesses[:r.config.Count]
+	if slices.Contains(witnesses, true) {
+		return !entry.IsHeldBy(slices.Index(witnesses, false))
+	}
+	return slices.ContainsFunc(r.peers, func(peer *peer) bool { return !entry.IsHeldBy(peer.index) })
 }
-
-func (r *Replica) getFirstKeyHolder() int { return slices.Index(r.config.Witnesses[:], false) }
 
 type writeState uint8
 
@@ -144,12 +145,12 @@ const (
 	writeDurable
 )
 
-// prepareRelease reports whether the key holders' logs show, without the witness's, that the issued entry has won
+// prepareRelease reports whether the logs show, without that of any one peer, that the issued entry has won
 // its slot. Otherwise it logs that, and the signature is released after the write. See lease.Logs.ChooseVote.
 func (r stockPolicy) prepareRelease(key *keyState, entry *safety.Entry) bool {
-	slot, firstKeyHolder := getSlot(entry), r.getFirstKeyHolder()
+	slot := getSlot(entry)
 	isOwnVote := entry.IsHeldBy(r.config.Index) && !entry.GetBallot().IsReplicated()
-	if !isOwnVote || entry.IsHeldBy(firstKeyHolder) || slot.issueWrite == writeDurable {
+	if !isOwnVote || !r.mayLoseTie(entry) || slot.issueWrite == writeDurable {
 		return true
 	}
 	if slot.issueWrite == writeNotStarted {

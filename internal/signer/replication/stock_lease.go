@@ -149,7 +149,7 @@ func (r *Replica) applyTerms(key *keyState, previous, terms lease.Terms) {
 		r.emitEvent(key, EventLeased, fmt.Sprintf("from height %d", terms.Held.First))
 	}
 	if terms.Boundary != previous.Boundary {
-		r.mustApply(key, safety.Resumed{Boundary: terms.Boundary})
+		r.mustApply(key, safety.Resumed{Boundary: terms.Boundary, PeerLocks: key.joinLocks[:]})
 	}
 }
 

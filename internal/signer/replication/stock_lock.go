@@ -32,7 +32,7 @@ func (k *keyState) getStockLock(position chain.Position) protocol.Lock {
 }
 
 func (k *keyState) breaksLock(request *protocol.AcceptRequest, lock protocol.Lock) bool {
-	return request.Step == chain.StepPrevote && lock.Height == request.Height && lock.Round < request.Round &&
+	return request.Step == chain.StepPrevote && lock.Height == request.Height && request.Round > 0 &&
 		lock.Block.Hash != request.Block.Hash &&
 		!k.holder.MayIgnoreLock(request.StockNode, request.Position, lock.Round, lock.Block.Hash)
 }
@@ -41,7 +41,8 @@ func (k *keyState) breaksLock(request *protocol.AcceptRequest, lock protocol.Loc
 // majority has a replica that knows it. A vote without a node is checked by mustWithhold instead.
 func (k *keyState) hasMissedLock(request *protocol.AcceptRequest) bool {
 	lock := k.GetProtectionState().Lock
-	return k.Stock && request.StockNode != 0 && request.ProofOfLockRound < lock.Round && k.breaksLock(request, lock)
+	return k.Stock && request.StockNode != 0 && request.ProofOfLockRound < lock.Round && lock.Round < request.Round &&
+		k.breaksLock(request, lock)
 }
 
 // getKnownLockRound returns the ProofOfLockRound of a stock request: the round of the lock that applyLock has
@@ -57,7 +58,7 @@ func (q *request) getKnownLockRound() int32 {
 // A refusal would halt a chain that needs the vote, and up to v0.38 a polka for nil unlocks the other nodes.
 func (q *request) applyLock() chain.Message {
 	message, lock := q.Message, q.key.getStockLock(q.Position)
-	if q.key.breaksLock(&q.AcceptRequest, lock) {
+	if lock.Round < q.Round && q.key.breaksLock(&q.AcceptRequest, lock) {
 		message.Block = lock.Block
 		if burn := q.key.GetProtectionState().FencedRounds; burn.LockUnknown && burn.Height == q.Height {
 			message.Block = chain.BlockID{}

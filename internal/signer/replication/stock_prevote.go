@@ -17,20 +17,15 @@ func (k *keyState) isLockablePrevote(position chain.Position) bool {
 	return k.Stock && position.Step == chain.StepPrevote && position.Round > 0
 }
 
-// getLockBefore returns the highest known lock of an earlier round, which a later precommit must not hide. It goes
-// with an acknowledgement, so a replica that counts a majority for a prevote knows that majority's locks.
-func (k *keyState) getLockBefore(position chain.Position) (highest protocol.Lock) {
+// getHighestLock returns the highest known lock at the height of a prevote. One of a later round counts, because it may
+// have replaced an earlier one, and its polka shows that no other block was decided before. It goes with an
+// acknowledgement, so a replica that counts a majority for a prevote knows that majority's locks.
+func (k *keyState) getHighestLock(position chain.Position) (highest protocol.Lock) {
 	if !k.isLockablePrevote(position) {
 		return highest
 	}
-	locks := append(k.joinLocks[:], k.peerLock, k.GetProtectionState().Lock)
-	for entry := range k.ListEntries() {
-		if entry.Step == chain.StepPrecommit && !entry.Block.IsNil() {
-			locks = append(locks, protocol.Lock{Height: entry.Height, Round: entry.Round, Block: entry.Block})
-		}
-	}
-	for _, lock := range locks {
-		if lock.Height == position.Height && lock.Round < position.Round && lock.IsAbove(highest) {
+	for _, lock := range append(k.joinLocks[:], k.peerLock, k.GetProtectionState().Lock) {
+		if lock.Height == position.Height && lock.IsAbove(highest) {
 			highest = lock
 		}
 	}
@@ -43,7 +38,7 @@ func (k *keyState) lacksJustification(vote *protocol.AcceptRequest, waiters []*r
 	if !k.isLockablePrevote(vote.Position) {
 		return false
 	}
-	lock := k.getLockBefore(vote.Position)
+	lock := k.getHighestLock(vote.Position)
 	if !k.breaksLock(vote, lock) || vote.StockNode != 0 && vote.ProofOfLockRound >= lock.Round {
 		return false
 	}
@@ -98,8 +93,8 @@ func (k *keyState) describeWithheldPrevote(committedHeight int64) *protocol.Fenc
 	}
 	return &protocol.Fence{
 		Missing: fmt.Sprintf("a polka that justifies the recorded %v against the key's lock of round %d",
-			entry.Message, k.getLockBefore(entry.Position).Round),
+			entry.Message, k.getHighestLock(entry.Position).Round),
 		Remedy: "The key skips that prevote. If the chain stays halted, confirm that no node has committed the locked " +
-			"block, and move the key to a key file with `haltsafe key export`",
+			"block, and move the key to a key file with `haltsafe key export --abandon-lock " + fmt.Sprint(entry.Height) + "`",
 	}
 }

@@ -157,6 +157,7 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 		first.Incarnations[k.process.Index] != group.incarnations[k.process.Index] {
 		return
 	}
+	ownMark := k.GetHighWaterMark()
 	k.record.merge(first.ProtectionState.Merge(second.ProtectionState))
 	wasComplete := k.provenance == protocol.ProvenanceComplete
 	// The merge only adds to this replica's own record, so a peer cannot make that worse.
@@ -167,7 +168,7 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 	}
 	k.enterGroup(group, membership, first.Incarnations, "peer proof")
 	if group.IsMember() {
-		k.policy.completePeerProof(wasComplete)
+		k.policy.completePeerProof(wasComplete, ownMark)
 	}
 }
 

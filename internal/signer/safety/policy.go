@@ -17,7 +17,7 @@ type policy interface {
 	// isListedMachine reports whether the machine with identity may hold the replica index in group.
 	isListedMachine(group *Group, index int, identity chain.Hash) bool
 	fillJoinReply(reply *protocol.Join)
-	completePeerProof(wasLogComplete bool)
+	completePeerProof(wasLogComplete bool, ownMark chain.Position)
 }
 
 func (k *KeyState) setKey(key protocol.Key) {
@@ -71,4 +71,4 @@ func (nativePolicy) noteAccepted(*Entry)          {}
 func (nativePolicy) fillJoinReply(*protocol.Join) {}
 
 // completePeerProof follows replies that came with the attester state of both peers.
-func (k nativePolicy) completePeerProof(bool) { k.awaitedPeers = 0 }
+func (k nativePolicy) completePeerProof(bool, chain.Position) { k.awaitedPeers = 0 }

@@ -98,6 +98,19 @@ func (k *KeyState) acceptClosedSlot(message chain.Message) *Entry {
 	return entry
 }
 
+// acceptWinner accepts the result of a query like a forwarded vote. It is issued only after its write, since
+// lease.Logs.ChooseVote could choose a rival while the log has that.
+func (k *KeyState) acceptWinner(winner protocol.SignPayload) *Entry {
+	entry := k.record.Add(&protocol.AcceptRequest{SignPayload: winner})
+	entry.group = k.latest
+	k.assignBallot(entry)
+	k.markReplicated(entry)
+	for index, held := range k.query.held {
+		entry.isHeld[index] = held == winner
+	}
+	return entry
+}
+
 // dropUnissued removes the open votes of group, which is nil for those of the log.
 func (k *KeyState) dropUnissued(group *Group) {
 	k.record.removeEntries(func(entry *Entry) bool {
@@ -131,7 +144,11 @@ func (k *KeyState) ListRecentVotes() (recent lease.RecentVotes) {
 }
 
 // Resumed closes the slots of a resume, and accepts the votes that it leaves open.
-type Resumed struct{ Boundary lease.Boundary }
+type Resumed struct {
+	Boundary lease.Boundary
+	// PeerLocks are logged, because the next resume may take this log as intact, and do without those peers.
+	PeerLocks []protocol.Lock
+}
 
 func (e Resumed) apply(k *KeyState) error {
 	assertInvariant(k.key.Stock, "only a stock key resumes at a boundary")
@@ -147,6 +164,12 @@ func (e Resumed) apply(k *KeyState) error {
 		}
 	}
 	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Boundary.HighWaterMark})
+	for _, lock := range e.PeerLocks {
+		precommit := chain.Position{Height: lock.Height, Round: lock.Round, Step: chain.StepPrecommit}
+		if precommit.Compare(k.GetHighWaterMark()) <= 0 {
+			k.record.merge(protocol.ProtectionState{Lock: lock})
+		}
+	}
 	k.latest.raiseEpochMark(e.Boundary.HighWaterMark)
 	k.save()
 	return nil
@@ -158,8 +181,8 @@ func (k privvalPolicy) fillJoinReply(reply *protocol.Join) {
 	reply.Votes = k.ListRecentVotes()
 }
 
-// completePeerProof adopts the epoch and the votes in the replies of both peers.
-func (k privvalPolicy) completePeerProof(isLogComplete bool) {
+// completePeerProof adopts the epoch and the votes in the replies of both peers. ownMark precedes the merge of theirs.
+func (k privvalPolicy) completePeerProof(isLogComplete bool, ownMark chain.Position) {
 	replies := slices.Delete(slices.Clone(k.latest.replies[:]), k.process.Index, k.process.Index+1)
 	k.enterEpoch(replies[0].Epoch, replies[0].EpochNumber)
 	logs := lease.Logs{
@@ -168,8 +191,9 @@ func (k privvalPolicy) completePeerProof(isLogComplete bool) {
 	for _, reply := range replies {
 		k.latest.raiseEpochMark(reply.EpochMark)
 		log := lease.LogSummary{HighWaterMark: reply.ProtectionState.HighWaterMark, Votes: reply.Votes}
+		log.IsIntact = reply.Provenance == protocol.ProvenanceComplete
 		for index, vote := range log.Votes {
-			if reply.Provenance != protocol.ProvenanceComplete && k.isDropped(vote) {
+			if !log.IsIntact && k.isDropped(vote) {
 				log.Votes[index].Ballot = min(vote.Ballot, lease.BallotRestored)
 			}
 		}
@@ -184,9 +208,28 @@ func (k privvalPolicy) completePeerProof(isLogComplete bool) {
 		}
 	}
 	for _, slot := range logs.ListRecentSlots(k.GetHighWaterMark().Height) {
-		if vote, found := logs.ChooseVote(slot); found && vote.Validate() == nil {
+		vote, found := logs.ChooseVote(slot)
+		wasClosed := slot.Compare(ownMark) <= 0 && !slices.ContainsFunc(k.droppedVotes, isAtPosition(slot))
+		if found && vote.Validate() == nil && (!wasClosed || !logs.MayHideRival(vote)) {
 			k.adoptVote(vote, isLogComplete)
+		} else if !found {
+			k.resolveUndecidedSlot(slot, vote.Ballot, isLogComplete)
 		}
+	}
+}
+
+// resolveUndecidedSlot handles a slot that the peers' logs, with ballots up to peerBallot, do not decide. A complete
+// log may have decided it. A restored one must not keep an older vote, which would state that it has accepted no rival.
+func (k *KeyState) resolveUndecidedSlot(slot chain.Position, peerBallot lease.Ballot, isLogComplete bool) {
+	index := slices.IndexFunc(k.droppedVotes, isAtPosition(slot))
+	if index < 0 {
+		return
+	}
+	switch own := k.droppedVotes[index]; {
+	case isLogComplete && own.Ballot.IsReplicated() && own.Ballot > peerBallot:
+		k.adoptVote(own, true)
+	case !isLogComplete && own.Ballot < peerBallot:
+		k.droppedVotes = slices.Delete(k.droppedVotes, index, index+1)
 	}
 }
 

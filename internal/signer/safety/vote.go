@@ -103,7 +103,8 @@ func (k *KeyState) BeginQuery(position chain.Position) { k.query = slotQuery{pos
 
 // NoteQueryAnswer counts an acknowledgement for a position that has no entry. It returns an issued entry once both
 // peers hold one vote in the queried slot, and otherwise nil. The word of a key holder that a majority did also
-// suffices: it could sign the vote itself.
+// suffices: it could sign the vote itself. For a stock key, whose own vote may have lost the slot, the result is that
+// of acceptWinner, which the caller writes to the log.
 func (k *KeyState) NoteQueryAnswer(sender Sender, vote *protocol.PeerVote) *Entry {
 	assertInvariant(k.IsWithinGroup(sender, vote) && vote.Durable, "only an acknowledgement within the group counts")
 	if k.query.position != vote.Position {
@@ -116,6 +117,9 @@ func (k *KeyState) NoteQueryAnswer(sender Sender, vote *protocol.PeerVote) *Entr
 	}
 	// A stock key may still have its own vote, which has lost the slot.
 	k.record.removeEntries(func(entry *Entry) bool { return entry.Position == vote.Position && !entry.isIssued })
+	if k.key.Stock {
+		return k.acceptWinner(vote.SignPayload)
+	}
 	return k.record.addIssued(vote.SignPayload)
 }
 

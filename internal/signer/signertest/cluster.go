@@ -139,7 +139,7 @@ func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreEvidenc
 	require.NoError(world.T, err)
 	for _, key := range c.Keys {
 		var signer replication.Signer
-		if index < 2 {
+		if !config.Witnesses[index] {
 			signer = newSigner(key.PrivateKey)
 		}
 		require.NoError(world.T, replica.AddKey(world.Now, key.Key, signer))
