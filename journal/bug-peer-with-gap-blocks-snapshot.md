@@ -14,4 +14,4 @@ Open: an empty application still executes first blocks that lead into a gap, and
 node would have to check that the peers' ranges connect, and still use those blocks if no snapshot exists.
 
 **Test:** `TestRestoreSnapshotOfPeerWithGapFromBlockOne`, `TestRestoreSnapshotIfOnlyThePeersLastBlockIsMissing`.
-`test/known/sync_into_gap.py` shows the rest.
+The rest has [its own fix](bug-sync-into-gap.md).
