@@ -91,13 +91,28 @@ func (m *Mempool) fetchMissingHashes(ctx context.Context) {
 			continue
 		}
 		// Pending transactions need only the latest gap.
-		for _, gap := range slices.Backward(database.listGaps(heightRange{m.options.ReplayCheckHeight, searchedHeight})) {
+		for _, gap := range slices.Backward(database.listGaps(heightRange{m.getFirstRequiredHeight(), searchedHeight})) {
 			if err := m.fillGap(ctx, database, gap); err != nil && ctx.Err() == nil {
 				m.pruned.detectDamage(err)
 				m.reportRecordFailure(ctx, err)
 			}
 		}
 	}
+}
+
+// getFirstRequiredHeight returns ReplayCheckHeight, or the lowest skipped height that may hold an orphan.
+func (m *Mempool) getFirstRequiredHeight() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	height := m.options.ReplayCheckHeight
+	if orphans := m.backups.origins[orphanOrigin]; orphans != nil {
+		for _, held := range orphans.backups {
+			if held.transaction != nil && held.checkedHeight < m.skippedHeight {
+				height = min(height, held.checkedHeight+1)
+			}
+		}
+	}
+	return height
 }
 
 // listHashSources returns this node, and then its peers by descending voting power. No header proves a record, so it
@@ -134,6 +149,30 @@ func (m *Mempool) fillGap(ctx context.Context, database *hashDatabase, gap heigh
 		}
 		gap.first += int64(len(records))
 		platform.Sleep(ctx, time.Since(startTime))
+	}
+	if gap.end-gap.first < 2 || len(database.listGaps(gap)) == 0 {
+		return nil
+	}
+	return m.splitGap(ctx, database, gap)
+}
+
+// splitGap handles a gap whose first block no source has. If a peer has the last one, it bisects for the start of that
+// peer's records and copies the first, after which the next fillGap continues.
+func (m *Mempool) splitGap(ctx context.Context, database *hashDatabase, gap heightRange) error {
+	for _, peer := range m.listHashSources()[1:] {
+		var firstRecords [][]byte
+		missingHeight, availableHeight := gap.first, gap.end
+		for height := gap.end - 1; height > missingHeight && ctx.Err() == nil; {
+			if records := m.fetchRecords(ctx, peer, heightRange{height, height + 1}); len(records) > 0 {
+				availableHeight, firstRecords = height, records
+			} else {
+				missingHeight = height
+			}
+			height = missingHeight + (availableHeight-missingHeight)/2
+		}
+		if len(firstRecords) > 0 {
+			return database.writeRecords(availableHeight, firstRecords)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,13 @@
+# The refusal named too high a replay_check_height
+
+Found by a model that wrote none of the code, testing the transfer of transaction hashes.
+
+Every node had pruned block 1 under an earlier release. A new node then named height 173, although its peer had all hashes
+from 2. With that setting, a transaction of height 105 executed again.
+
+Cause: a node asked only from the start of a gap, so one unobtainable block hid all later ones.
+
+Fix: if no peer has the start, the node bisects for the first record of a peer that has the end, and copies from there.
+While the copy runs, or no peer answers, the refusal still names the end of the whole gap.
+
+Test: `TestRefusalNamesOnlyBlocksThatNoPeerHas`. Cost: one more request per peer in each attempt at an unobtainable gap.
