@@ -88,9 +88,6 @@ func (s *Syncer) repairDamage(ctx context.Context) error {
 			}
 		}
 		s.repairProblem.Store(problem)
-		if !s.hasBuiltInApplication() {
-			s.updateUnobtainableHeight(ctx, ranges, hasProgressed)
-		}
 	}
 	return ctx.Err()
 }

@@ -90,8 +90,6 @@ type Syncer struct {
 	// hasSkippedBlocks is set until maintainLinks has seen it.
 	hasSkippedBlocks       atomic.Bool
 	isCatchingUp           atomic.Bool
-	unobtainableHeight     atomic.Int64
-	emptyPollCount         int
 	problem, repairProblem atomic.Value
 	// backfillTime, of platform.ReadBootClock, is the earliest time at which skipped blocks are fetched.
 	backfillTime atomic.Int64

@@ -53,8 +53,6 @@ type Options struct {
 	Path string
 	// PrunedHashesPath, if set, is the directory for the hashes of an external application's transactions.
 	PrunedHashesPath string
-	// GetUnobtainableHeight is ignored.
-	GetUnobtainableHeight func() int64
 	// GetUpcomingProposers returns the validators that are expected to build the next count blocks.
 	GetUpcomingProposers func(count int) []chain.Address
 	// IsCurrent reports whether the node follows the chain, so that it could take over a peer's transactions.
