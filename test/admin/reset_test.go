@@ -42,7 +42,9 @@ func TestResetPinnedWhileStoppedSurvivesLossOfLogs(t *testing.T) {
 	d, _ := stopChainForReset(t)
 	d.stop("main/a")
 	d.Run(pinReset + "$ADMIN")
-	d.requireSafeSigningAfterReset()
+	d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare", "--former-height HEIGHT")
+	// Height 0 closes no slot, so only the home's marks prevent a double signature.
+	d.requireSafeSigningAfterReset("--former-height=0")
 }
 
 func TestRecoveryFromBeforeResetNeedsFormerHeight(t *testing.T) {

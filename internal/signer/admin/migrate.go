@@ -109,8 +109,14 @@ func copyKeys(
 			}
 			roots.Marks[key.ID()] = mark
 		}
-		if hasOtherGenesis {
-			if err := roots.closeRecoveredSlots(key, root, statement); err != nil {
+		former := root
+		if !hasOtherGenesis {
+			// The lost home may predate an undo of its reset, after which the key continued to sign.
+			former = registry.TrustRoot{}
+			former.GenesisHash = source.GetRegistry().GetLastReset(key).FormerGenesisHash
+		}
+		if !isSourceRunning && !former.GenesisHash.IsZero() {
+			if err := roots.closeRecoveredSlots(key, former, statement); err != nil {
 				return nil, err
 			}
 			hasReset = true

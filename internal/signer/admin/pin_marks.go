@@ -163,11 +163,11 @@ func (c *change) closeFormerSlots(
 		describeNames("key", unknownNames), genesisHash, max(existing.Height-1, 0))
 }
 
-// closeRecoveredSlots applies the statement of a recovery from a home that has pinned former. The target's own
+// closeRecoveredSlots applies the statement of a recovery from a home that has pinned former. A stored statement
 // does not suffice: the reset may have been postponed since, while the lost cluster continued to sign.
 func (c *change) closeRecoveredSlots(key registry.Key, former registry.TrustRoot, statement PinOptions) error {
 	if height := statement.FormerHeight; height == nil || *height > 0 && *height < former.Height-1 {
-		return fmt.Errorf("key %q may have signed for genesis hash %v since the target pinned another, so nothing was "+
+		return fmt.Errorf("key %q may have signed for genesis hash %v since another was pinned, so nothing was "+
 			"changed: repeat with --former-height HEIGHT, the last block of the former chain (at least %d), "+
 			"or with --former-height 0 if these keys never signed for it",
 			key.Name, former.GenesisHash, max(former.Height-1, 0))
