@@ -28,7 +28,7 @@ func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
 		"migrate": func(d *deployment) { d.Run(migrateToNext) },
 		"recover": func(d *deployment) {
 			d.stop("main/a")
-			d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --credentials nodes")
+			d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --credentials nodes --former-height 0")
 		},
 		"wipe": func(d *deployment) {
 			d.stop("main/a")
