@@ -28,9 +28,11 @@ def check_mark():
     spare.run_admin("signer", "pin", "--genesis", "genesis.json")
     if not IS_CONTROL:
         run_shell("rm -r main/admin && mv backup main/admin")
-    main.run_admin("signer", "recover", "--to", spare.admin_home, "--prepare")
+    # Height 0 closes no slot, so the control depends on the marks of the current home.
+    flags = ["--former-height", "0"] if IS_CONTROL else []
+    main.run_admin("signer", "recover", "--to", spare.admin_home, "--prepare", *flags)
     spare.run_admin("signer", "credential", "issue", "validator", "--key", "validator", "--node-home", network.nodes["validator"].home)
-    result = main.run_admin("signer", "recover", "--to", spare.admin_home, "--timeout", "25s", check=False)
+    result = main.run_admin("signer", "recover", "--to", spare.admin_home, "--timeout", "25s", *flags, check=False)
     print_log(result.returncode, result.stdout, result.stderr)
     network.wait_for_blocks(8, 30)
     stop_services(network.list_services() + spare.replicas, signal.SIGTERM)
