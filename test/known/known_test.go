@@ -54,7 +54,6 @@ var expectedFailures = map[string]expectedFailure{
 	"isolated_empty_nodes.py":           {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"hung_proposers.py":                 {symptom: `a block took \d+ s`, isRace: true},
 	"stock_expired_lease.py":            {symptom: `the chain did not resume after block \d+ within 75 s`},
-	"stock_wiped_node.py":               {symptom: `block \d+ is \w+ at first and \w+ at second`, isRace: true},
 	"stock_three_holders.py":            {symptom: `no block \d+ after the third replica's return`, isRace: true},
 	"stock_refused_prevote.py":          {symptom: `the key has no prevote in round 1`, isRace: true},
 	"stock_lost_extension.py":           {symptom: `the other validator lacks the key's precommit`},

@@ -45,3 +45,13 @@ func TestStockSlot(t *testing.T) {
 		{"a peer proof overwrites an intact log", "PEERS_OVERRULE_OWN_LOG", stalled},
 	})
 }
+
+func TestStockLock(t *testing.T) {
+	const forked = "!(is_forked)"
+	runChecks(t, "stocklock", []modelCheck{
+		{"no fork, although the key's nodes lose their data", "", holds},
+		{"a restarted node can follow a later polka", "PROBE_RESTARTED_NODE_UNLOCKS", "has_reconnected"},
+		{"no lock rule", "NO_LOCK_RULE", forked},
+		{"a node stays exempt on a new connection", "EXEMPTION_OUTLASTS_CONNECTION", forked},
+	})
+}

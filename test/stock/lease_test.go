@@ -33,6 +33,7 @@ var leaseTests = map[string]func(*mockNetwork){
 	"ResumeOnLostLogsNeedsEveryReplica":  resumeOnLostLogs,
 	"UpgradeEndsOnlyStalePendingFloor":   upgradeWithPendingFloor,
 	"StandbyDoesNotPrevoteAgainstLock":   prevoteAgainstLock,
+	"RestartedNodeIsBoundByLock":         prevoteAfterNodeRestart,
 	"LaterPolkaEndsLockAfterMigration":   prevoteAfterLaterPolka,
 	"KeyWithoutRPCRefusesDistantHeights": requestDistantHeight,
 }
@@ -268,9 +269,28 @@ func prevoteAgainstLock(n *mockNetwork) {
 	n.killReplicas("a")
 	n.startReplicas("a")
 	n.node.waitForSigner()
-	shell.WaitUntil(n.t, "the restarted replica knows the primary's lock", func() bool {
-		return n.node.requestVote(cmtproto.PrevoteType, 5, 3, blockY) != nil
+	n.node.requireExemptionAfterReplay(3)
+}
+
+// requireExemptionAfterReplay expects a node on a new connection to be bound by the lock, until it repeats its request.
+func (p *probe) requireExemptionAfterReplay(round int32) {
+	p.network.t.Helper()
+	p.requireLockedPrevote(round, blockY)
+	p.requestVote(cmtproto.PrecommitType, 5, 0, blockX) // counts even if the slot is closed
+	require.NotNil(p.network.t, p.requestVote(cmtproto.PrevoteType, 5, round+1, blockY))
+}
+
+func prevoteAfterNodeRestart(n *mockNetwork) {
+	n.lockBlock()
+	n.node.restartListener()
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, blockY), "the key has prevoted against its lock")
+	shell.WaitUntil(n.t, "the status explains the halt", func() bool {
+		text, _ := n.getStatus()
+		return strings.Contains(text, "the key prevotes its locked block")
 	})
+	// In a halt, the replica repeats the first connection's precommit every 5 s. That must not exempt the second.
+	time.Sleep(6 * time.Second)
+	n.node.requireExemptionAfterReplay(2)
 }
 
 func prevoteAfterLaterPolka(n *mockNetwork) {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -25,12 +26,15 @@ import (
 // probe is CometBFT's privval client. It stands for a node that is restored, isolated or a second copy.
 type probe struct {
 	*privval.SignerClient
-	network *network
-	address string
+	network  *network
+	address  string
+	endpoint *privval.SignerListenerEndpoint
 }
 
-func (n *network) startProbe() *probe {
-	listener, err := net.Listen("tcp", n.GetHost(0)+":0")
+func (n *network) startProbe() *probe { return n.startProbeAt(n.GetHost(0) + ":0") }
+
+func (n *network) startProbeAt(address string) *probe {
+	listener, err := net.Listen("tcp", address)
 	require.NoError(n.t, err)
 	endpoint := privval.NewSignerListenerEndpoint(
 		cmtlog.NewNopLogger(),
@@ -39,7 +43,14 @@ func (n *network) startProbe() *probe {
 	client, err := privval.NewSignerClient(endpoint, chainID)
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { _ = endpoint.Stop() })
-	return &probe{client, n, "tcp://" + listener.Addr().String()}
+	return &probe{client, n, "tcp://" + listener.Addr().String(), endpoint}
+}
+
+// restartListener is what the signer sees of a node's restart.
+func (p *probe) restartListener() {
+	require.NoError(p.network.t, p.endpoint.Stop())
+	*p = *p.network.startProbeAt(strings.TrimPrefix(p.address, "tcp://"))
+	p.waitForSigner()
 }
 
 func (p *probe) waitForSigner() {

@@ -28,6 +28,7 @@ func TestStockNodes(t *testing.T) {
 		runNetwork("Failover/"+version, version, 5, runFailover)
 		runNetwork("VoteForLostBlock/"+version, version, 2, recordVoteForLostBlock)
 		runNetwork("PrecommitOfLostNode/"+version, version, 2, relayPrecommitOfLostNode)
+		runNetwork("RestartInLock/"+version, version, 2, restartNodeInLock)
 	}
 	runNetwork("MoveValidatorByTheManual", "v0.38.27", 3, moveValidatorByTheManual)
 	runNetwork("ImportIntoTwoClusters", "v0.38.27", 3, importIntoTwoClusters)

@@ -37,7 +37,7 @@ type Arbiter struct {
 func (a *Arbiter) NoteAccepted(now time.Duration, node uint64, message chain.Message) {
 	if message.Block.IsNil() {
 		a.lastNilVote = message.Position
-	} else if node == a.laggingNode.Node && message.Height == a.laggingNode.Position.Height {
+	} else if isSameAttachment(node, a.laggingNode.Node) && message.Height == a.laggingNode.Position.Height {
 		return
 	}
 	a.activeNode = node
@@ -73,7 +73,8 @@ func (a *Arbiter) promoteNode(promotion NodeRequest) {
 // hasLagged reports whether another node may have the block at height, even though node has become the active one.
 func (a *Arbiter) hasLagged(node uint64, height int64) bool {
 	lag := a.laggingNode
-	return node == lag.Node && height <= lag.Position.Height+Length && lag.Position.Compare(a.lastNilVote) > 0
+	return isSameAttachment(node, lag.Node) && height <= lag.Position.Height+Length &&
+		lag.Position.Compare(a.lastNilVote) > 0
 }
 
 // GetTakeoverTime returns the time from which the request of node may be accepted.
@@ -82,7 +83,7 @@ func (a *Arbiter) GetTakeoverTime(node uint64, message chain.Message, arrival ti
 	switch {
 	case message.Block.IsNil() && a.hasLagged(node, message.Height):
 		delay = NilTakeoverDelay
-	case a.activeNode == 0 || a.activeNode == node:
+	case a.activeNode == 0 || isSameAttachment(a.activeNode, node):
 		return arrival
 	case message.Block.IsNil():
 		delay = NilTakeoverDelay

@@ -72,7 +72,7 @@ func TestEitherNodeCastsElectionVoteAtOnce(t *testing.T) {
 	n := newNetwork(t, smallPower)
 	replica := n.startImported("main").Replicas[0]
 	for n.height < 50 {
-		n.nodeID = uint64(n.height + 1)
+		n.nodeID = lease.NewAttachmentID(uint64(n.height+1) << 32)
 		n.voteAt(replica, n.height+1, polkaBlock)
 		n.commitSigned()
 	}

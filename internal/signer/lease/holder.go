@@ -32,7 +32,7 @@ type Message struct {
 	// NodeVotes covers only the sender's own nodes.
 	NodeVotes   Halt  `json:"node_votes,omitzero"`
 	FreedHeight int64 `json:"freed_height,omitempty"`
-	// NodeLocks is for a peer that has restarted. The sender adds it, so that a vote does not change the message.
+	// NodeLocks lets a peer check a forwarded prevote. The sender adds it, so that a vote does not change the message.
 	NodeLocks NodeLocks `json:"node_locks,omitzero"`
 	// LaggingNode has asked for nil where the key voted for a block.
 	LaggingNode NodeRequest `json:"lagging_node,omitzero"`
@@ -160,9 +160,7 @@ func (h *Holder) HandleMessage(index int, message Message) {
 	h.terms = h.terms.Merge(terms)
 	h.promoteNode(message.Promotion)
 	h.noteLaggingNode(message.LaggingNode)
-	for _, lock := range message.NodeLocks {
-		h.nodeLocks.add(lock)
-	}
+	h.nodeLocks.merge(message.NodeLocks)
 }
 
 // GetMessage returns what the peers must know.

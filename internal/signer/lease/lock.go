@@ -16,18 +16,34 @@ type Polka struct {
 	Block    [FingerprintSize]byte
 }
 
-// NodeLocks has the last request to precommit a block of each of the nodes that have made one most recently.
+// NodeLocks has the last request to precommit a block on each of the connections that have made one most recently, the
+// oldest first. A request counts only for its own connection: on the next one, the node may have lost its data.
 type NodeLocks [8]NodeRequest
 
-func (l *NodeLocks) add(request NodeRequest) {
-	index := slices.IndexFunc(l[:], func(lock NodeRequest) bool { return lock.Node == request.Node })
-	if index < 0 {
-		index = slices.Index(l[:], slices.MinFunc(l[:], func(first, second NodeRequest) int {
-			return first.Position.Compare(second.Position)
-		}))
+// findIndex returns that of the entry of node, or else of the oldest one with the lowest position.
+func (l *NodeLocks) findIndex(node uint64) int {
+	if index := slices.IndexFunc(l[:], func(lock NodeRequest) bool { return lock.Node == node }); index >= 0 {
+		return index
 	}
-	if request.Position.Compare(l[index].Position) > 0 {
-		l[index] = request
+	return slices.Index(l[:], slices.MinFunc(l[:], func(first, second NodeRequest) int {
+		return first.Position.Compare(second.Position)
+	}))
+}
+
+// add also replaces an equal position, because each restart of a node repeats its request on a new connection.
+func (l *NodeLocks) add(request NodeRequest) {
+	if index := l.findIndex(request.Node); request.Position.Compare(l[index].Position) >= 0 {
+		copy(l[index:], l[index+1:])
+		l[len(l)-1] = request
+	}
+}
+
+// merge replaces no equal position, because a peer may still list connections that have ended.
+func (l *NodeLocks) merge(other NodeLocks) {
+	for _, request := range other {
+		if request.Position.Compare(l[l.findIndex(request.Node)].Position) > 0 {
+			l.add(request)
+		}
 	}
 }
 
@@ -42,7 +58,7 @@ func (e *lockEvidence) GetNodeLocks() NodeLocks { return e.nodeLocks }
 
 // NoteRequest takes every request of node, whatever its outcome.
 func (e *lockEvidence) NoteRequest(node uint64, message chain.Message) {
-	if message.Step == chain.StepPrecommit && !message.Block.IsNil() {
+	if isConnectionID(node) && message.Step == chain.StepPrecommit && !message.Block.IsNil() {
 		e.nodeLocks.add(NodeRequest{node, message.Position})
 	}
 }
@@ -55,8 +71,7 @@ func (e *lockEvidence) MayIgnoreLock(node uint64, prevote chain.Position, round 
 		!bytes.HasPrefix(block[:], polka.Block[:]) {
 		return true
 	}
-	// Node zero stands for any vote that a resume or a peer proof has accepted.
-	return node != 0 && slices.ContainsFunc(e.nodeLocks[:], func(lock NodeRequest) bool {
+	return slices.ContainsFunc(e.nodeLocks[:], func(lock NodeRequest) bool {
 		return lock.Node == node && lock.Position.Height == height &&
 			round <= lock.Position.Round && lock.Position.Round < prevote.Round
 	})

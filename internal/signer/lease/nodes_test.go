@@ -11,9 +11,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
+// These name connections. The upper half is the index of the node's replica.
 const (
-	primaryID = 1
-	standbyID = 3
+	primaryID = 2
+	standbyID = 1<<32 + 2
 )
 
 func TestOnlyLockedNodePrevotesAgainstTheLock(t *testing.T) {
@@ -32,7 +33,7 @@ func TestOnlyLockedNodePrevotesAgainstTheLock(t *testing.T) {
 		n.nodeID = primaryID
 		require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock))
 		n.nodeID = setup.nodeID
-		n.sendVote(cluster.Replicas[setup.nodeID/2], prevote, setup.requested)
+		n.sendVote(cluster.Replicas[setup.nodeID>>32], prevote, setup.requested)
 		n.Advance(2 * lease.NilTakeoverDelay)
 		require.Len(t, n.signed[prevote], 1, name)
 		require.Equal(t, setup.expected.Hash, n.signed[prevote][0].Block.Hash, name)
@@ -51,6 +52,24 @@ func TestNodeLockSurvivesRestartsOfEachReplica(t *testing.T) {
 	n.sendVote(cluster.Replicas[0], prevote, otherBlock)
 	n.Advance(2 * lease.NilTakeoverDelay)
 	require.Equal(t, otherBlock.Hash, n.signed[prevote][0].Block.Hash)
+}
+
+func TestExemptionFromLockNeedsRequestOnSameConnection(t *testing.T) {
+	holder, attachmentID := lease.NewHolder(chain.Hash{}, lease.Stop{}), lease.NewAttachmentID(standbyID)
+	precommit := chain.Message{Position: chain.Position{Height: 4, Step: chain.StepPrecommit}, Block: polkaBlock}
+	prevote := chain.Message{Position: chain.Position{Height: 4, Round: 1, Step: chain.StepPrevote}}
+	isExempt := func(nodeID uint64) bool { return holder.MayIgnoreLock(nodeID, prevote.Position, 0, polkaBlock.Hash) }
+	holder.NoteAccepted(0, attachmentID, precommit)
+	holder.NoteRequest(attachmentID, precommit)
+	require.False(t, isExempt(attachmentID))
+	for index := range uint32(3 * len(lease.NodeLocks{})) {
+		connectionID, staleLocks := lease.NewConnectionID(attachmentID, 2*index), holder.GetNodeLocks()
+		require.False(t, isExempt(connectionID), "index=%d", index)
+		holder.NoteRequest(connectionID, precommit)
+		holder.HandleMessage(1, lease.Message{NodeLocks: staleLocks})
+		require.True(t, isExempt(connectionID), "index=%d", index)
+		require.Zero(t, holder.GetTakeoverTime(connectionID, prevote, 0), "the node stays the active one")
+	}
 }
 
 func TestReplicaThatMissedThePrecommitKeepsTheLock(t *testing.T) {

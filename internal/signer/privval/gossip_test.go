@@ -63,7 +63,7 @@ func TestPrecommitWithoutExtensionIsDeliveredInBothForms(t *testing.T) {
 	require.NoError(t, nodes[0].SignVote(testKey.ChainID, vote))
 	for _, attached := range frontend.links {
 		requests := []*privvalproto.SignVoteRequest{{Vote: vote, ChainId: testKey.ChainID}}
-		require.Empty(t, attached.repeatRequests(t.Context(), requests))
+		require.Empty(t, attached.repeatRequests(t.Context(), 1, requests))
 	}
 	require.Len(t, reactor.votes, 2)
 	require.NotEmpty(t, (<-reactor.votes).ExtensionSignature)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/dial"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 )
 
 const (
@@ -91,6 +93,12 @@ func (l *link) getStatus() AttachmentStatus {
 	case rpcProblem != "":
 		status.Problem = rpcProblem
 		status.Remedy = "Check that RPC server, or repeat `haltsafe signer attach` with the right address."
+	case l.requester.isOverruledByLock():
+		status.IsVoteOverdue = watcher.IsVoteOverdue(status.Key.PublicKey)
+		status.Problem = "the chain is halted, and the key prevotes its locked block in place of this node's request"
+		status.Remedy = "Connect the node to a peer that has that block, or restart the node that has precommitted it. " +
+			"If no node has the block, confirm that none has committed it, and move the key to a key file with " +
+			"`haltsafe key export`."
 	case watcher.IsVoteOverdue(status.Key.PublicKey):
 		status.IsVoteOverdue = true
 		status.Problem = "the chain is halted without a vote of the key"
@@ -156,7 +164,8 @@ func (l *link) serveConnection(ctx context.Context) error {
 	requests := make(chan *privvalproto.Message)
 	go func() { cancel(readRequests(ctx, connection, requests)) }()
 	refusals := make(chan *privvalproto.SignVoteRequest, maxRefusedVotes)
-	go l.redeliverVotes(ctx, refusals)
+	l.requester.nodeID = lease.NewConnectionID(l.requester.nodeID, rand.Uint32())
+	go l.redeliverVotes(ctx, l.requester.nodeID, refusals)
 	defer l.requester.disconnect()
 	for {
 		select {

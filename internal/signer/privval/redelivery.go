@@ -27,7 +27,7 @@ const (
 
 // redeliverVotes gives the node, as its peer, the votes that it was refused at a height that the chain is still
 // deciding. Privval cannot: a node does not ask again, and takes no vote for another block than it has asked for.
-func (l *link) redeliverVotes(ctx context.Context, refusals <-chan *privvalproto.SignVoteRequest) {
+func (l *link) redeliverVotes(ctx context.Context, nodeID uint64, refusals <-chan *privvalproto.SignVoteRequest) {
 	defer l.redeliveryHeight.Store(0)
 	var refused []*privvalproto.SignVoteRequest
 	delay := redeliveryInterval
@@ -47,7 +47,7 @@ func (l *link) redeliverVotes(ctx context.Context, refusals <-chan *privvalproto
 		case <-time.After(delay):
 			delay = redeliveryInterval
 			if len(refused) > 0 && l.requester.isDecidingHeight(refused[0].GetVote().GetHeight()) {
-				refused = l.repeatRequests(ctx, refused)
+				refused = l.repeatRequests(ctx, nodeID, refused)
 				l.redeliveryHeight.Store(0)
 			}
 		}
@@ -56,11 +56,12 @@ func (l *link) redeliverVotes(ctx context.Context, refusals <-chan *privvalproto
 
 // repeatRequests returns the requests whose slots still have no signature.
 func (l *link) repeatRequests(
-	ctx context.Context, requests []*privvalproto.SignVoteRequest,
+	ctx context.Context, nodeID uint64, requests []*privvalproto.SignVoteRequest,
 ) (unsigned []*privvalproto.SignVoteRequest) {
 	ctx, cancel := context.WithTimeout(ctx, redeliveryTimeout)
 	defer cancel()
 	repeater := newRequester(l.config, l.attachment, l.requester.watcher)
+	repeater.nodeID = nodeID
 	defer repeater.disconnect()
 	lastAnswer := l.requester.lastAnswer.Load()
 	var votes []cmtproto.Vote

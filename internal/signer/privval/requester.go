@@ -11,6 +11,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -33,7 +34,7 @@ type requester struct {
 	watcher    *chainwatch.Watcher
 	rpcAddress string
 	key        protocol.Key
-	// nodeID lets the replicas tell the active node from a passive one.
+	// nodeID lets the replicas tell the active node from a passive one, and a locked node from one without its data.
 	nodeID        uint64
 	replies       chan *protocol.VoteReply
 	lastRequestID uint64
@@ -43,6 +44,8 @@ type requester struct {
 	heightPolled   <-chan struct{}
 	// lastAnswer is read by other goroutines.
 	lastAnswer atomic.Pointer[answer]
+	// replacedPrevote is the vote in the slot of the node's last prevote, if the node has asked for another block.
+	replacedPrevote atomic.Pointer[chain.Message]
 
 	// These two are nil while no node is connected.
 	send            func(*protocol.NodeFrame)
@@ -58,11 +61,12 @@ type answer struct {
 	isClosed bool
 }
 
+// newRequester returns one whose requests belong to no connection.
 func newRequester(config Config, attachment Attachment, watcher *chainwatch.Watcher) *requester {
 	hasher := fnv.New64a()
 	fmt.Fprint(hasher, config.Replica, " ", attachment.Address)
 	return &requester{
-		backend: config.Backend, key: attachment.Key, nodeID: hasher.Sum64() | 1,
+		backend: config.Backend, key: attachment.Key, nodeID: lease.NewAttachmentID(hasher.Sum64()),
 		watcher: watcher, rpcAddress: cmp.Or(attachment.RPCAddress, attachment.ReferenceRPCAddress),
 		replies: make(chan *protocol.VoteReply, maxQueuedReplies),
 	}
@@ -122,6 +126,7 @@ func (r *requester) requestSignature(
 		isViewCurrent := r.heightPolled == nil || time.Since(r.lastHeightTime) >= viewTimeout
 		r.send(frame)
 		if reply := r.awaitReply(ctx, resend.C, isViewCurrent); reply != nil {
+			r.noteReplacement(message, reply)
 			return reply, r.checkReply(message.Position, reply)
 		}
 		if ctx.Err() != nil {
@@ -169,6 +174,33 @@ func (r *requester) checkReply(position chain.Position, reply *protocol.VoteRepl
 		return fmt.Errorf("%w: %v: %s", errSlotClosed, position, reply.Reason)
 	}
 	return fmt.Errorf("%v is refused: %s", position, reply.Reason)
+}
+
+func (r *requester) noteReplacement(requested chain.Message, reply *protocol.VoteReply) {
+	if requested.Step != chain.StepPrevote || reply.Outcome != protocol.OutcomeSigned {
+		return
+	}
+	var replacement *chain.Message
+	if reply.Signed.Block.Hash != requested.Block.Hash {
+		replacement = &reply.Signed.Message
+	}
+	r.replacedPrevote.Store(replacement)
+}
+
+// isOverruledByLock reports whether the chain is halted, and the key's lock has replaced the node's last prevote.
+func (r *requester) isOverruledByLock() bool {
+	prevote := r.replacedPrevote.Load()
+	if prevote == nil || !r.isDecidingHeight(prevote.Height) {
+		return false
+	}
+	status := r.backend.GetKeyStatus(r.key.ID())
+	return status != nil && status.Lease.View.IsHalted && IsLockedPrevote(*prevote, status.Lock)
+}
+
+// IsLockedPrevote reports whether vote is a prevote that lock may have substituted for a node's request.
+func IsLockedPrevote(vote chain.Message, lock protocol.Lock) bool {
+	return vote.Step == chain.StepPrevote && vote.Height == lock.Height && vote.Round > lock.Round &&
+		vote.Block.Hash == lock.Block.Hash
 }
 
 // hasLostVote reports whether the key may sign the height that the chain is deciding, but the node was refused a vote

@@ -18,7 +18,7 @@ import (
 func newStockVote(height int64, step chain.Step, node uint64) protocol.VoteRequest {
 	request := newVote(height, 0, step, blockX)
 	request.Block.Time = int64(node) * int64(time.Second)
-	request.StockNode = node
+	request.StockNode = lease.NewAttachmentID(node << 32)
 	return request
 }
 
