@@ -17,9 +17,4 @@ its target split the attesters in such a halt, both wait for the claim, or for a
 
 **Alternatives:** Logging the attesters would spare small changes of stake, but takes kilobytes per key. Letting attesters submit the claim only shortens the window.
 
-**Not examined:** The models have one validator set. By reading, a source could keep a halt proof from a second set, without a node that claims for it, while the
-stake moves again, to a third set that has heard neither cluster.
-One move may suffice if the handover becomes active only after it, since the new set has heard no request of the source. Neither case has a test or a fix.
-
-**Open regression:** A model that wrote none of the code showed that this fence lowers the target from continuous to intact, even after a delegation of one unit.
-A key with over a third then needs more than two thirds online (`test/known/delegation_after_handover.py`).
+**Superseded:** This fix [halted chains](bug-delegation-fences-handover-target.md), and [missed two cases](bug-handover-misses-validator-sets.md).

@@ -30,8 +30,9 @@ func (d *deployment) addStoppedValidator() chain.PublicKey {
 	return publicKey
 }
 
-func TestTargetDoesNotSignBesideRestoredSourceAfterStakeHasMoved(t *testing.T) {
-	d := newDeployment(t)
+// restoreSourceAfterStakeChange returns a halt in which the source of an earlier handover has a halt proof.
+func restoreSourceAfterStakeChange(t *testing.T) (d *deployment, haltHeight int64, stopNewcomer func()) {
+	d = newDeployment(t)
 	d.isRecording = true
 	d.startCluster("main", "a")
 	d.startCluster("next", "a")
@@ -53,11 +54,10 @@ func TestTargetDoesNotSignBesideRestoredSourceAfterStakeHasMoved(t *testing.T) {
 	d.waitForHeight(d.getStatus("outside").Keys[0].HighWaterMark.Height + 2)
 	d.Run("rm -r main/a/data nodes/standby/config/signers/next.toml nodes/primary/config/signers/main.toml")
 	d.stop("newcomer")
-	var haltHeight int64
 	for _, signature := range d.readSignatures("outside*") {
 		haltHeight = max(haltHeight, signature.Message.Height+2)
 	}
-	stopNewcomer := d.Start("newcomer", fmt.Sprint(d.processes["newcomer"].commandLine, " --halt-height ", haltHeight))
+	stopNewcomer = d.Start("newcomer", fmt.Sprint(d.processes["newcomer"].commandLine, " --halt-height ", haltHeight))
 	d.start("outside/a")
 	d.waitForHeight(haltHeight)
 	// The only other validator that has stored the claim now has 7%.
@@ -65,6 +65,11 @@ func TestTargetDoesNotSignBesideRestoredSourceAfterStakeHasMoved(t *testing.T) {
 
 	d.start("main/a", "standby")
 	d.waitForOutput("cat logs/*-main-a", fmt.Sprint("halt proof at height ", haltHeight+1))
+	return d, haltHeight, stopNewcomer
+}
+
+func TestTargetDoesNotSignBesideRestoredSourceAfterStakeHasMoved(t *testing.T) {
+	d, haltHeight, stopNewcomer := restoreSourceAfterStakeChange(t)
 	d.start("primary")
 	d.waitForOutput("haltsafe signer status --home $NEW_ADMIN", `answered\s+the\s+migration's\s+source`)
 
@@ -72,11 +77,41 @@ func TestTargetDoesNotSignBesideRestoredSourceAfterStakeHasMoved(t *testing.T) {
 	d.start("newcomer", "outside/a")
 	d.waitForHeight(haltHeight + 5)
 	d.waitForPrecommit()
+	d.requireDisjointSlots()
+}
+
+func (d *deployment) requireDisjointSlots() {
 	isSignedBySource := map[chain.Position]bool{}
 	for _, signature := range d.readSignatures("main") {
 		isSignedBySource[signature.Message.Position] = true
 	}
 	for _, signature := range d.readSignatures("next") {
-		require.False(t, isSignedBySource[signature.Message.Position], "both clusters signed %v", signature.Message)
+		require.False(d.t, isSignedBySource[signature.Message.Position], "both clusters signed %v", signature.Message)
 	}
+}
+
+func TestTargetNeedsStatementAboutSourceAfterStakeHasMovedTwice(t *testing.T) {
+	d, _, stopNewcomer := restoreSourceAfterStakeChange(t)
+	d.stop("standby", "outsider")
+	stopNewcomer()
+	d.start("newcomer", "outside/a", "outsider")
+	d.waitForOutput("haltsafe signer status --home outside/admin --json | jq -r .keys[0].state", "continuous")
+	d.runf(`haltsafe tx delegate %v 900000000 --key-file owner.json --node %s
+		haltsafe tx undelegate %v 700000000 --key-file owner.json --node %[2]s`,
+		d.getStatus("outside").Keys[0].PublicKey.Address(), d.getURL("outsider"),
+		d.getStatus("outside-new").Keys[0].PublicKey.Address())
+	d.waitForHeight(d.getStatus("outside").Keys[0].HighWaterMark.Height + 2)
+
+	// The outsider has a quorum again, and stored the claim before the source's request.
+	d.haltChain()
+	d.start("standby", "primary")
+	const readTargetState = "haltsafe signer status --home $NEW_ADMIN --json; cat logs/*-next-a"
+	d.waitForOutput(readTargetState, `confirm-moved --cluster|detail="halt proof`)
+	require.NotContains(t, d.Run("cat logs/*-next-a"), `detail="halt proof`, "both clusters are unfenced")
+	d.requireDisjointSlots()
+
+	d.stop("main/a")
+	d.runf("haltsafe signer confirm-moved --home $NEW_ADMIN $( (%s) | grep -om1 -- '--cluster [0-9A-Fa-f]*')",
+		readTargetState)
+	d.waitForOutput("cat logs/*-next-a", `detail="halt proof`)
 }

@@ -26,15 +26,15 @@ type expectedFailure struct {
 }
 
 var expectedFailures = map[string]expectedFailure{
-	"silent_rollback.py":           {symptom: `[1-9]\d* conflicting signatures and \d+ forks`},
-	"stock_vote_lost.py":           {symptom: `the prevote of height \d+ has two signatures`},
-	"target_restart.py":            {symptom: `the key missed heights \[\d`},
-	"delegation_after_handover.py": {symptom: `no block \d+ within 45 s, after a handover`, isRace: true},
-	"false_launch.py":              {symptom: `[1-9]\d* slots were signed twice`},
-	"restored_power.py":            {symptom: `no block within 30 s with 70% online; the chain resumed with 100%`},
-	"moved_replica.py":             {symptom: `no block within 30 s with 100% online; the chain resumed after confirm-moved`},
-	"slow_height.py":               {symptom: `a halt was reported after \d+ s, and the chain continued`},
-	"block_in_flight.py":           {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
+	"silent_rollback.py":        {symptom: `[1-9]\d* conflicting signatures and \d+ forks`},
+	"stock_vote_lost.py":        {symptom: `the prevote of height \d+ has two signatures`},
+	"target_restart.py":         {symptom: `the key missed heights \[\d`},
+	"handover_without_claim.py": {symptom: `no block within 30 s with 80% online; the chain resumed after confirm-moved`},
+	"false_launch.py":           {symptom: `[1-9]\d* slots were signed twice`},
+	"restored_power.py":         {symptom: `no block within 30 s with 70% online; the chain resumed with 100%`},
+	"moved_replica.py":          {symptom: `no block within 30 s with 100% online; the chain resumed after confirm-moved`},
+	"slow_height.py":            {symptom: `a halt was reported after \d+ s, and the chain continued`},
+	"block_in_flight.py":        {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
 
 	"new_log_beside_absent_peer.py":     {symptom: `halted with 75% online; resumed after the witness started: True`},
 	"recover_after_relaunch.py":         {symptom: `key signs: True; exit code 1`},

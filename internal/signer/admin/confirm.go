@@ -47,8 +47,11 @@ func findRequestedScope(statuses []*protocol.KeyStatus, formerCluster string) (p
 		if fence == nil || fence.FormerClusterID.IsZero() || sequence < claims.Latest.GetSequence() {
 			continue
 		}
-		// That statement follows one about the source, and a repetition of the command must not make it.
-		isImplied := formerCluster == "" && fence.FormerClusterID != protocol.UnknownTargetID
+		// These statements can follow one about a migration's other cluster, and a repeated command must not make them.
+		handover := status.Migration.Handover
+		isAboutSource := handover.IsActive() && handover.Claims.Latest.IsBound() &&
+			handover.Claims.Latest.ClusterID == fence.FormerClusterID
+		isImplied := formerCluster == "" && fence.FormerClusterID != protocol.UnknownTargetID && !isAboutSource
 		if isImplied || strings.EqualFold(formerCluster, protocol.AbbreviateClusterID(fence.FormerClusterID)) {
 			return protocol.StatementScope{ClusterID: fence.FormerClusterID, Sequence: sequence}, true
 		}

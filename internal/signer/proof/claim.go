@@ -78,6 +78,8 @@ type Storage struct {
 	claim     *chain.Claim
 	attesters *AttesterSet
 	entries   []Entry
+	// previousValidators are those of the height below the attestations.
+	previousValidators *chain.ValidatorSet
 }
 
 // Claim returns the stored claim.
@@ -87,10 +89,37 @@ func (s *Storage) Claim() *chain.Claim { return s.claim }
 func (s *Storage) GetHeight() int64 { return s.attesters.height }
 
 // IsUncontested reports whether a source that retired at retiredHeight cannot have completed a halt proof since.
-// After a restore it could do so one height lower at the earliest.
+// After a restore it could do so one height lower at the earliest. Such a proof needs the validators of retiredHeight,
+// and a later set may have heard nothing of it.
 func (s *Storage) IsUncontested(retiredHeight int64) bool {
-	counts := s.attesters.NewUncontestedFilter(s.claim, retiredHeight)
-	return s.attesters.JudgeQuorum(SelectEntries(s.entries, counts)) == Sufficient
+	entries := SelectEntries(s.entries, s.attesters.NewUncontestedFilter(s.claim, retiredHeight))
+	includesRetiredSet := s.GetHeight() <= retiredHeight ||
+		s.GetHeight() == retiredHeight+1 && s.hasQuorum(entries, s.previousValidators)
+	return includesRetiredSet && s.attesters.JudgeQuorum(entries) == Sufficient
+}
+
+// GetSets returns the validators of the attestations' height, and those of the next.
+func (s *Storage) GetSets() [2]*chain.ValidatorSet { return s.attesters.sets }
+
+// CoversValidators reports whether more than 2/3 of validators have stored the claim before any request of the source
+// above coveredHeight.
+func (s *Storage) CoversValidators(validators *chain.ValidatorSet, coveredHeight int64) bool {
+	return s.hasQuorum(SelectEntries(s.entries, NewRenewalFilter(s.claim, coveredHeight)), validators)
+}
+
+func (s *Storage) hasQuorum(entries []Entry, validators *chain.ValidatorSet) bool {
+	powers := make([]int64, validators.Len())
+	for _, entry := range entries {
+		index, isValidator := validators.IndexOf(s.attesters.At(entry.AttesterIndex).Address)
+		if isValidator && max(entry.States[0], entry.States[1]) > protocol.StateNone {
+			powers[index] = validators.At(index).Power
+		}
+	}
+	var totalPower int64
+	for _, power := range powers {
+		totalPower += power
+	}
+	return validators.HasQuorum(totalPower)
 }
 
 // VerifyStorage verifies that more than 2/3 of both validator sets have stored claim.
@@ -104,12 +133,19 @@ func VerifyStorage(height *Height, claim *Claim, encoded []byte) (*Storage, erro
 		return nil, fmt.Errorf("storage of claim %d at height %d: %w", claim.claim.Sequence, height.number,
 			ErrInsufficient)
 	}
-	return &Storage{claim: claim.claim, attesters: decoded.attesters, entries: entries}, nil
+	return &Storage{
+		claim: claim.claim, attesters: decoded.attesters, entries: entries, previousValidators: height.previousValidators,
+	}, nil
 }
 
 // NewStorageFilter returns the test of whether an entry's author has stored claim, and no rival.
 func NewStorageFilter(claim *chain.Claim) func(Entry) bool {
 	return newPendingFilter(claim, protocol.NotStored)
+}
+
+// NewRenewalFilter adds to NewStorageFilter the condition of Storage.CoversValidators.
+func NewRenewalFilter(claim *chain.Claim, coveredHeight int64) func(Entry) bool {
+	return newPendingFilter(claim, coveredHeight+1)
 }
 
 // NewUncontestedFilter adds to NewStorageFilter the condition of Storage.IsUncontested.

@@ -21,8 +21,6 @@ type Requester struct {
 	Nonce        uint64
 	// Handover is the claim of a migration to this cluster that has begun during the halt, or nil.
 	Handover *chain.Claim
-	// LastCoveredHeight is that of the handover. Above it, only attesters that have stored Handover count.
-	LastCoveredHeight int64
 	// IsTargetDead is the operator's statement that the machines of the key's pending claims will never run again.
 	IsTargetDead bool
 }
@@ -86,14 +84,10 @@ func VerifyHalt(height *Height, requester Requester, encoded []byte) (*Halt, err
 
 // NewHaltFilter returns the test of whether an entry counts toward a halt proof for requester at or below round.
 func (s *AttesterSet) NewHaltFilter(requester Requester, round int32) func(Entry) bool {
-	findRequest, hasStored := requester.newRequestFinder(), func(Entry) bool { return true }
-	if requester.Handover != nil && s.height > requester.LastCoveredHeight {
-		// Up to that height, the first quorum has denied the source's requests.
-		hasStored = newPendingFilter(requester.Handover, requester.LastCoveredHeight+1)
-	}
+	findRequest := requester.newRequestFinder()
 	return func(entry Entry) bool {
 		return findRequest(entry.Source).hasNonce && s.IsAtOrBelow(entry, round) &&
-			!s.IsBlockedByPendingClaim(entry, requester) && hasStored(entry)
+			!s.IsBlockedByPendingClaim(entry, requester)
 	}
 }
 

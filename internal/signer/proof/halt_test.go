@@ -146,7 +146,7 @@ func TestPendingClaimAdmitsOnlyItsTarget(t *testing.T) {
 		{Validator: c.State.Validators.At(1).Address, Sequence: 2, Target: newHash("other key")},
 	}
 	for _, handover := range []*chain.Claim{target, newClaim(c.Chain, 0, "rival", 1)} {
-		c.requester.Handover, c.requester.LastCoveredHeight = handover, c.height.Number()
+		c.requester.Handover = handover
 		_, err := c.verifyHalt(noCertificate, c.Attest(prooftest.NewChallenge(c.requester), attestation))
 		require.Equal(t, handover == target, err == nil)
 	}

@@ -3,10 +3,12 @@ package proof_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -150,6 +152,39 @@ func TestVerifyStorage(t *testing.T) {
 	} {
 		_, err = verify(pending...)
 		require.ErrorIs(t, err, proof.ErrInsufficient, name)
+	}
+}
+
+func TestStorageAboveRetirementNeedsQuorumOfPreviousValidators(t *testing.T) {
+	c := newChainOfFour(t)
+	claim := c.newMigrationClaim()
+	c.CommitBlock(nil, chain.Validator{PublicKey: c.State.Validators.At(3).PublicKey, Power: 100})
+	c.CommitBlock(nil)
+	height, err := proof.VerifyHeight(
+		c.State.ChainID, proof.NewTrustRoot(c.State), nil, c.EncodeHeight(c.GetHeight()), time.Time{})
+	require.NoError(t, err)
+	verified, err := proof.VerifyClaim(height.Custody(claim.Validator), claim)
+	require.NoError(t, err)
+	for _, minorState := range []protocol.KeyState{protocol.StateNone, restored} {
+		var entries []proof.Entry
+		for index := range 4 {
+			attestation := c.newAttestation(minorState, 0)
+			if c.State.Validators.At(index).Power > 1 {
+				attestation = c.newAttestation(restored, 0)
+			}
+			attestation.Pending = []protocol.PendingClaim{
+				{Validator: claim.Validator.Address(), Sequence: claim.Sequence, Target: protocol.HashTarget(claim)},
+			}
+			entries = append(entries, c.Attest(c.challenge, attestation, index)...)
+		}
+		storage, err := proof.VerifyStorage(height, verified, c.EncodeEvidence(entries, noCertificate))
+		require.NoError(t, err)
+		require.True(t, storage.IsUncontested(height.Number()))
+		require.Equal(t, minorState == restored, storage.IsUncontested(height.Number()-1))
+		strangerKey, _ := chaintest.NewKey("stranger")
+		strangers, err := chain.NewValidatorSet([]chain.Validator{{PublicKey: strangerKey, Power: 1}})
+		require.NoError(t, err)
+		require.False(t, storage.CoversValidators(strangers, height.Number()))
 	}
 }
 

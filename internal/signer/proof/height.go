@@ -39,6 +39,8 @@ type Height struct {
 	rules   chain.RulesVersion
 	// commit is that of the height below, and nil at height 1.
 	commit *chain.VoteGroup
+	// previousValidators are those of the height below, and at height 1 its own.
+	previousValidators *chain.ValidatorSet
 	// provenClaims is the table that the header authenticates. claims adds those of the header's block.
 	provenClaims, claims *chain.ClaimTable
 	getKeys              func() map[chain.Address]chain.PublicKey
@@ -56,6 +58,11 @@ func (h *Height) Params() chain.Params { return h.params }
 
 // Validators returns the set that signs this height.
 func (h *Height) Validators() *chain.ValidatorSet { return h.validators }
+
+// HasUnchangedValidators reports whether the height below has the same validator set.
+func (h *Height) HasUnchangedValidators() bool {
+	return h.previousValidators.Hash() == h.validators.Hash()
+}
 
 // Claims returns the entry that has the claims of key in force at this height, the one below and the one above.
 func (h *Height) Claims(key chain.PublicKey) chain.ClaimEntry { return h.claims.Get(key) }
@@ -128,6 +135,7 @@ func (h *Height) verifyGenesis(wire *proofpb.HeightProof, trusted *anchor) error
 			ErrUntrusted, hash, trusted.number, trusted.hash)
 	}
 	h.anchor = *trusted
+	h.previousValidators = trusted.validators
 	h.params = state.Params
 	h.rules = state.Rules
 	h.provenClaims = state.Claims
@@ -162,7 +170,7 @@ func (h *Height) verifyBlock(wire *proofpb.HeightProof, trusted *anchor, known [
 		return err
 	}
 	h.anchor = *next
-	h.commit = header.commit
+	h.commit, h.previousValidators = header.commit, header.signers
 	h.rules = chain.GetNextRules(&header.Header)
 	h.params = chain.Params{
 		BlockIntervalMs: state.Params.GetBlockIntervalMs(), MaxBlockBytes: state.Params.GetMaxBlockBytes(),

@@ -164,6 +164,8 @@ type Handover struct {
 	UncontestedReceipt *chain.ClaimSignature `json:"uncontested_receipt,omitempty"`
 	// StorageHeight is that of the proof from which this replica has set Stored, or zero if it did so from a Receipt.
 	StorageHeight int64 `json:"storage_height,omitempty"`
+	// RenewedHeight is the highest to which this replica has extended GetLastCoveredHeight, or zero.
+	RenewedHeight int64 `json:"renewed_height,omitempty"`
 }
 
 // GetRetiredHeight returns the lowest height of Retirements, which must not be empty.
@@ -171,10 +173,17 @@ func (h *Handover) GetRetiredHeight() int64 {
 	return slices.MinFunc(h.Retirements, func(a, b Retirement) int { return cmp.Compare(a.Height, b.Height) }).Height
 }
 
-// GetLastCoveredHeight returns the last height in whose validator set a quorum is known to have stored Claim, once the
-// handover is active.
+// GetLastCoveredHeight returns the height up to which the source of an active handover can get no halt proof.
 func (h *Handover) GetLastCoveredHeight() int64 {
-	return max(h.GetRetiredHeight(), h.StorageHeight) + 1
+	// A restored source retires again at its current height, which may be far above that of the storage.
+	retiredHeight := h.GetRetiredHeight()
+	return max(h.RenewedHeight, min(retiredHeight, cmp.Or(h.StorageHeight, retiredHeight)))
+}
+
+// IsRenewableAt reports whether h is active, and a quorum at height that has stored Claim would extend
+// GetLastCoveredHeight. A halt proof needs the validators of two heights, so that quorum also covers the height below.
+func (h *Handover) IsRenewableAt(height int64) bool {
+	return h.IsActive() && height > h.GetLastCoveredHeight() && height <= h.GetLastCoveredHeight()+2
 }
 
 // ListRecords returns Retirements and Supplement.

@@ -25,7 +25,7 @@ type GroupStatus struct {
 	// Sequence is that of the claim, and zero where there is none.
 	Sequence uint64   `json:"sequence"`
 	State    KeyState `json:"state"`
-	// Member is false while the replica is fenced under this claim.
+	// Member is false while the replica is fenced under this claim. It and Listed are false while it is suspended.
 	Member bool `json:"member"`
 	// Listed reports whether the claim lists this machine, so that a peer proof or a halt proof applies.
 	Listed bool `json:"listed"`

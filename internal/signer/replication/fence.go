@@ -30,7 +30,11 @@ func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) pr
 		reply.Reason = fmt.Sprintf("request %v names claim %d, which is in force only from height %d",
 			request.Position, request.Sequence, group.GetFirstHeight())
 	default:
-		reply.Reason = "the key is fenced: missing " + r.describeFence(key, group).Missing
+		reply.Reason = "the key is fenced"
+		// A handover may not cover the height before its claim, although the key can sign the current one.
+		if fence := r.describeFence(key, group); fence != nil {
+			reply.Reason += ": missing " + fence.Missing
+		}
 	}
 	return reply
 }
@@ -41,6 +45,8 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 		return fence
 	}
 	switch {
+	case key.IsSuspended(group):
+		return r.describeSuspension(key, group)
 	case protocol.IsMajority(r.countLiveMembers(group), r.config.Count):
 		return nil
 	case group.IsMember():
@@ -165,6 +171,20 @@ func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *
 	return nil
 }
 
+func (r *Replica) describeSuspension(key *keyState, group *safety.Group) *protocol.Fence {
+	handover := key.GetMigration().Handover
+	missing := fmt.Sprintf("proof that no quorum has answered the migration's source above height %d",
+		handover.GetLastCoveredHeight())
+	remedy := "wait until the migration's claim is in force"
+	if _, isHalted := key.getReport(); !isHalted {
+		return &protocol.Fence{Missing: missing, Remedy: remedy}
+	}
+	if handover.IsRenewableAt(key.chain.GetProvenHeight()) {
+		remedy = "wait until more than two thirds of the power have stored the claim again"
+	}
+	return r.newConfirmationFence(group.GetClaim().ClusterID, "", missing, remedy)
+}
+
 // askForConfirmation returns a fence that alternative ends, or else a statement about the group's former machines.
 func (r nativePolicy) askForConfirmation(
 	key *keyState, group *safety.Group, missing, alternative string,
@@ -218,10 +238,6 @@ func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *pr
 	case isHalted:
 		fence.Missing = fmt.Sprintf("a halt proof at height %d", report.Height)
 		fence.Remedy = describeProgress(report)
-		if key.NeedsStorageRenewal(group) {
-			fence.Remedy += "; validators that have answered the migration's source do not count: if that has run again, " +
-				"sign with it, or stop this cluster and `signer recover` the key to it"
-		}
 		// This is no Command, because an empty node of a running chain looks the same.
 		if key.getShownHeight() <= 1 && key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group) {
 			fence.Remedy += "; if the chain has blocks, connect the node to its peers; " +

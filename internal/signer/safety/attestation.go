@@ -12,9 +12,11 @@ import (
 
 // DescribeGroup returns the status of group.
 func (k *KeyState) DescribeGroup(group *Group) protocol.GroupStatus {
+	isSuspended := k.IsSuspended(group)
 	return protocol.GroupStatus{
-		Sequence: group.GetSequence(), State: k.GetState(group), Member: group.IsMember(), Incarnations: group.incarnations,
-		Listed: k.MayUseHaltProof(group), Omitted: k.isOmitted(group) && !group.IsMember(),
+		Sequence: group.GetSequence(), State: k.GetState(group), Incarnations: group.incarnations,
+		Member: group.IsMember() && !isSuspended, Listed: k.MayUseHaltProof(group) && !isSuspended,
+		Omitted: k.isOmitted(group) && !group.IsMember(),
 	}
 }
 

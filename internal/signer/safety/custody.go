@@ -30,7 +30,11 @@ func (e HeightProven) apply(k *KeyState) error {
 	if k.provenHeight < k.latest.firstHeight {
 		k.effects.IsStatusChanged = true // The claim in force may have changed.
 	}
-	k.setProvenHeight(e.Height)
+	k.provenHeight, k.highestHeight = e.Height.Number(), e.Height
+	k.extendCoverage()
+	if k.IsSuspended(k.getCurrentGroup()) {
+		k.effects.IsStatusChanged = true
+	}
 	k.closeRetiredHeights()
 	return nil
 }

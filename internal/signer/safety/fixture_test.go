@@ -63,6 +63,7 @@ type fixture struct {
 	testChain      *prooftest.Chain
 	height         *proof.Height
 	isWitness      bool
+	hasNoNode      bool
 	formerIdentity chain.Hash
 }
 
@@ -98,7 +99,7 @@ func (f *fixture) startProcess(member chain.ClaimMember, stored *signerpb.LogKey
 	f.shared = &safety.Chain{}
 	f.Activate(f.key, f.shared)
 	f.applyEvent(safety.Started{})
-	if !f.key.Stock {
+	if !f.key.Stock && !f.hasNoNode {
 		f.proveHeight()
 	}
 }

@@ -41,7 +41,6 @@ func (k *KeyState) GetRequester() proof.Requester {
 	}
 	if k.GetHandoverPhase(group) != protocol.HandoverNone {
 		requester.Handover = k.migration.Claim
-		requester.LastCoveredHeight = k.migration.Handover.GetLastCoveredHeight()
 	}
 	return requester
 }
@@ -66,9 +65,6 @@ func (e HaltProven) apply(k *KeyState) error {
 	for _, sequence := range halt.Sequences {
 		group := k.findGroup(sequence)
 		if group == nil || group.IsMember() || !k.MayUseHaltProof(group) {
-			continue
-		}
-		if halt.Height < k.provenHeight && k.NeedsStorageRenewal(group) {
 			continue
 		}
 		if !group.claim.IsBound() && !halt.HasFirstClaim && !k.IsPredecessorDead(group) {

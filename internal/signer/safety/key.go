@@ -21,6 +21,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -69,8 +70,9 @@ type KeyState struct {
 	// droppedSequence is that of the last claim that forgetClaims has dropped. No claim admits a process twice.
 	droppedSequence uint64
 	provenHeight    int64
-	// validatorsHash is that of the validator set at provenHeight.
-	validatorsHash chain.Hash
+	// highestHeight is the proof of provenHeight, and storage the latest for the claim of a handover. Both may be nil.
+	highestHeight *proof.Height
+	storage       *proof.Storage
 	// minHeight is that of MinimumHeightSet.
 	minHeight int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.

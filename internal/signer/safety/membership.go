@@ -149,7 +149,8 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 	if second == nil || !first.Member || !second.Member || first.Epoch != second.Epoch {
 		return
 	}
-	if k.NeedsStorageRenewal(group) {
+	// The records of the peers lack what a restored source of the handover has signed.
+	if k.isUncovered(group, k.provenHeight) {
 		return
 	}
 	// Each peer must also name the other. Otherwise one may be a superseded clone, whose record is stale.

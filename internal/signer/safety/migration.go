@@ -249,8 +249,12 @@ type StorageProven struct {
 
 func (e StorageProven) apply(k *KeyState) error {
 	phase := k.migration.Handover.GetPhase()
-	if phase == protocol.HandoverNone || phase == protocol.HandoverActive ||
-		!k.migration.Claim.HasSameContent(e.Storage.Claim()) {
+	if phase == protocol.HandoverNone || !k.migration.Claim.HasSameContent(e.Storage.Claim()) {
+		return nil
+	}
+	k.storage = e.Storage
+	if phase == protocol.HandoverActive {
+		k.extendCoverage()
 		return nil
 	}
 	signReceipt := k.signAsReplica
@@ -285,6 +289,7 @@ func (k *KeyState) storeHandover(handover *protocol.Handover) {
 	if handover.GetPhase() != protocol.HandoverActive {
 		return
 	}
+	k.extendCoverage()
 	state, isComplete := protocol.StateContinuous, true
 	for _, retirement := range handover.Retirements {
 		state = min(state, retirement.State)
@@ -308,8 +313,7 @@ func (k *KeyState) storeHandover(handover *protocol.Handover) {
 	k.renewNonce()
 	k.effects.MustJoin = true
 	members, group := handover.Claim.Members, k.findGroup(handover.Claim.Sequence-1)
-	if isComplete && k.process.IsListedIn(members) && group.membership == MembershipNone &&
-		!k.NeedsStorageRenewal(group) {
+	if isComplete && k.process.IsListedIn(members) && group.membership == MembershipNone {
 		membership := MembershipResumed
 		if state == protocol.StateContinuous {
 			membership = MembershipContinuous

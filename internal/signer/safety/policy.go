@@ -60,7 +60,11 @@ func (k nativePolicy) checkRecord(request *protocol.AcceptRequest) Decision {
 }
 
 func (k nativePolicy) checkJustification(request *protocol.AcceptRequest) Decision {
-	return k.chain.checkJustification(request)
+	decision := k.chain.checkJustification(request)
+	if decision.isAllowed && k.isSuspendedAt(k.GetGroupAt(request.Height), request.Height) {
+		return refuse(protocol.OutcomeFenced)
+	}
+	return decision
 }
 
 func (k nativePolicy) isListedMachine(group *Group, index int, identity chain.Hash) bool {

@@ -27,6 +27,8 @@ func (k *KeyState) GetState(group *Group) protocol.KeyState {
 func (k *KeyState) getLogState(group *Group) protocol.KeyState {
 	isComplete := k.provenance == protocol.ProvenanceComplete || k.statements.isLaunchConfirmed || k.isAddedByGrowth(group)
 	switch {
+	// The log lacks what a restored source of the handover has signed.
+	case k.isUncovered(group, k.provenHeight):
 	case group.membership == MembershipContinuous:
 		return protocol.StateContinuous
 	// The log lacks what a migration's target has signed.

@@ -19,7 +19,9 @@ type statements struct {
 	deadClusterID chain.Hash
 	// deadTargetSequence is that of a migration's claim whose machines will never run again, or zero.
 	deadTargetSequence uint64
-	isLaunchConfirmed  bool
+	// isSourceDead says the same of the source of an active handover.
+	isSourceDead      bool
+	isLaunchConfirmed bool
 }
 
 // settleStatements runs when the process has entered a group.
@@ -92,6 +94,9 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 	group := k.getCurrentGroup()
 	if targetID, _ := k.GetUnconfirmedTarget(group); e.Scope.ClusterID == targetID {
 		k.confirmDeadTarget(group)
+	}
+	if k.IsSuspended(group) && e.Scope.ClusterID == group.claim.ClusterID {
+		k.confirmDeadSource(group)
 	}
 	formerID, _ := k.GetFormerCluster(group)
 	if e.Scope.ClusterID != formerID || group.IsMember() || k.IsForeign(group) && !k.IsTakingOver(group) {

@@ -34,6 +34,8 @@ type network struct {
 	nodes  []*node
 	claims map[chain.PublicKey]*chain.Claim
 	queue  []func()
+	// finalization is the application's result for the next block.
+	finalization abci.ResponseFinalizeBlock
 	// isRecoveryDropped and editRecovery, if set, filter and change recovery payloads.
 	editRecovery      func(*recoverypb.Payload)
 	isRecoveryDropped func(from, to *node) bool
@@ -344,9 +346,10 @@ func (n *network) commitBlocks(count int) int {
 		if commit.Signers.Has(0) {
 			signedCount++
 		}
-		next, err := state.Advance(content, block, &abci.ResponseFinalizeBlock{}, chain.Hash{})
+		next, err := state.Advance(content, block, &n.finalization, chain.Hash{})
 		require.NoError(n.t, err)
 		clear(n.claims)
+		n.finalization.Reset()
 		n.setView(protocol.View{
 			State: next, PreviousState: state, LastBlock: content, LastCommit: commit,
 			RecordedCommit: n.view.LastCommit, CaughtUp: true,

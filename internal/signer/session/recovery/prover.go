@@ -152,6 +152,9 @@ func (p *prover) sendProofs(missing []missingProofs) bool {
 	for _, cluster := range missing {
 		isComplete = (len(cluster.nilOnly) == 0 || p.proveLock(cluster.nilOnly)) && isComplete
 		isComplete = (!cluster.isAwaitingStorage() || p.proveStorage(cluster)) && isComplete
+		for _, endpoint := range cluster.suspended {
+			isComplete = p.renewStorage(endpoint) && isComplete
+		}
 		for _, endpoint := range cluster.fenced {
 			isComplete = p.proveHalt(endpoint, cluster.handover) && isComplete
 		}
@@ -176,11 +179,7 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 		Count: status.Replica.Count, Identity: status.ProofIdentity, Nonce: status.Nonce, IsTargetDead: status.IsTargetDead,
 	}
 	if handover != nil {
-		// Each replica has its own StorageHeight.
-		requester.Handover, requester.LastCoveredHeight = handover.Claim, handover.GetLastCoveredHeight()
-		if own := status.Migration.Handover; own.IsActive() {
-			requester.LastCoveredHeight = own.GetLastCoveredHeight()
-		}
+		requester.Handover = handover.Claim
 	}
 	var opening protocol.Certificate
 	if votes := p.view.RoundCertificate; len(votes) > 0 {
@@ -261,6 +260,18 @@ func (p *prover) proveStorage(missing missingProofs) bool {
 	for _, endpoint := range missing.cluster {
 		p.sendEvidence(endpoint, protocol.Evidence{Kind: protocol.EvidenceStorage}, entries, protocol.Certificate{})
 	}
+	return true
+}
+
+// renewStorage extends the heights that the replica's active handover covers.
+func (p *prover) renewStorage(endpoint *base.Endpoint) bool {
+	handover := endpoint.Status.Migration.Handover
+	counts := proof.NewRenewalFilter(handover.Claim, handover.GetLastCoveredHeight())
+	entries, verdict := p.selectEntries(counts, p.attesters.JudgeQuorum)
+	if verdict == proof.Insufficient {
+		return false
+	}
+	p.sendEvidence(endpoint, protocol.Evidence{Kind: protocol.EvidenceStorage}, entries, protocol.Certificate{})
 	return true
 }
 

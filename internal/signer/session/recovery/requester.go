@@ -39,6 +39,8 @@ type missingProofs struct {
 	cluster base.Cluster
 	// fenced are the replicas that a halt proof would unfence, and nilOnly those that prevote only nil.
 	fenced, nilOnly []*base.Endpoint
+	// suspended are the replicas whose active handover needs a storage proof of this height.
+	suspended []*base.Endpoint
 	// handover is set at the target of a migration that has begun during this halt.
 	handover *protocol.Handover
 }
@@ -87,11 +89,14 @@ func findMissingProofs(
 				missing.nilOnly = append(missing.nilOnly, endpoint)
 			}
 			handover := status.Migration.Handover
+			if handover.IsRenewableAt(height) && handover.Claim.GetSequence() == current+1 {
+				missing.suspended = append(missing.suspended, endpoint)
+			}
 			if handover.GetPhase() > missing.handover.GetPhase() && handover.Claim.GetSequence() == current+1 {
 				missing.handover = handover
 			}
 		}
-		if len(missing.fenced) > 0 || len(missing.nilOnly) > 0 || missing.isAwaitingStorage() {
+		if len(missing.fenced)+len(missing.nilOnly)+len(missing.suspended) > 0 || missing.isAwaitingStorage() {
 			found = append(found, missing)
 		}
 	}
@@ -143,8 +148,7 @@ func (r *requester) buildRequest(missing missingProofs) *proofpb.AttestationRequ
 			}
 		}
 	}
-	if missing.isAwaitingStorage() ||
-		missing.handover != nil && r.GetHeight() > missing.handover.GetRetiredHeight()+1 {
+	if missing.isAwaitingStorage() || len(missing.suspended) > 0 {
 		request.MigrationClaim = missing.handover.Claim.ToProto()
 	}
 	return request
@@ -164,6 +168,7 @@ func (r *requester) evaluateIfDue(missing []missingProofs) {
 	}
 	for _, cluster := range missing {
 		inputs.nilOnlyCount += len(cluster.nilOnly)
+		inputs.handoverCount += len(cluster.suspended)
 		for _, endpoint := range cluster.fenced {
 			inputs.nonceSum += endpoint.Status.Nonce
 		}
