@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -111,6 +112,21 @@ func (a *lateSnapshotApplication) ListSnapshots(
 	return a.sequenceApplication.ListSnapshots(ctx, request)
 }
 
+// recordingApplication records the hashes of the blocks that its validator may prevote before hasSnapshot is set.
+type recordingApplication struct {
+	lateSnapshotApplication
+	blockHashes *sync.Map
+}
+
+func (a *recordingApplication) ProcessProposal(
+	ctx context.Context, request *abci.RequestProcessProposal,
+) (*abci.ResponseProcessProposal, error) {
+	if !a.hasSnapshot.Load() {
+		a.blockHashes.Store(string(request.Hash), true)
+	}
+	return a.lateSnapshotApplication.ProcessProposal(ctx, request)
+}
+
 // wipedApplication loses its state at the first Info after mustWipe is set, and then rejects blocks until it proposes.
 type wipedApplication struct {
 	sequenceApplication
@@ -118,6 +134,9 @@ type wipedApplication struct {
 	isWaitingForTurn bool
 	// earlyCheckCount counts the calls of CheckTx from the wipe until that proposal.
 	earlyCheckCount atomic.Int64
+	// exemptHashes names the blocks that may have a polka without this validator. Every proposer repeats such a block
+	// without PrepareProposal, so its rejection would never end.
+	exemptHashes sync.Map
 }
 
 func (a *wipedApplication) Info(ctx context.Context, request *abci.RequestInfo) (*abci.ResponseInfo, error) {
@@ -146,7 +165,7 @@ func (a *wipedApplication) PrepareProposal(
 func (a *wipedApplication) ProcessProposal(
 	ctx context.Context, request *abci.RequestProcessProposal,
 ) (*abci.ResponseProcessProposal, error) {
-	if a.isWaitingForTurn {
+	if _, isExempt := a.exemptHashes.Load(string(request.Hash)); a.isWaitingForTurn && !isExempt {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return a.sequenceApplication.ProcessProposal(ctx, request)
@@ -158,8 +177,8 @@ func TestValidatorThatAwaitedASnapshotRepeatsNoTransaction(t *testing.T) {
 	var hasSnapshot atomic.Bool
 	wiped, observed := &wipedApplication{}, &lateSnapshotApplication{hasSnapshot: &hasSnapshot}
 	run := startRunWithApplications(t, [4]abci.Application{
-		wiped, observed,
-		&lateSnapshotApplication{hasSnapshot: &hasSnapshot}, &lateSnapshotApplication{hasSnapshot: &hasSnapshot},
+		wiped, observed, &lateSnapshotApplication{hasSnapshot: &hasSnapshot},
+		&recordingApplication{lateSnapshotApplication{hasSnapshot: &hasSnapshot}, &wiped.exemptHashes},
 	}, [4]int64{20, 20, 20, 20})
 	restart := run.applyFault(scenario.Kill, "node:1")
 	run.wipeData("node:1")
