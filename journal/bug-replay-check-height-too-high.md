@@ -8,6 +8,11 @@ from 2. With that setting, a transaction of height 105 executed again.
 Cause: a node asked only from the start of a gap, so one unobtainable block hid all later ones.
 
 Fix: if no peer has the start, the node bisects for the first record of a peer that has the end, and copies from there.
-While the copy runs, or no peer answers, the refusal still names the end of the whole gap.
+That first fix still named the end of the whole gap while the copy ran or no peer answered. The refusal now names a height only
+after every connected peer has answered that it lacks the block below. A peer that is busy or still copying says so instead.
 
-Test: `TestRefusalNamesOnlyBlocksThatNoPeerHas`. Cost: one more request per peer in each attempt at an unobtainable gap.
+Test: `TestRefusalNamesOnlyBlocksThatNoPeerHas`, `TestCopyingPeerDoesNotAnswerThatItLacksABlock`, and
+`TestNamedReplayCheckHeightExposesNoRecordedTransaction` through the binary.
+
+Cost: one more request per peer in each attempt at an unobtainable gap. The operator of a node without peers, or with peers of an
+earlier release, must check the other nodes.

@@ -15,10 +15,25 @@ func TestRefusalNamesOnlyBlocksThatNoPeerHas(t *testing.T) {
 	}
 	stores[1].addBlock(20)
 	mempool := startRecordingMempools(t, stores...)[1]
+	var err error
 	require.Eventually(t, func() bool {
-		err := mempool.searchStoredBlocks([]byte("new"), 1)
-		return err != nil && strings.Contains(err.Error(), "mempool.replay_check_height = 3 ")
+		err = mempool.searchStoredBlocks([]byte("new"), 1)
+		return err != nil && strings.Contains(err.Error(), "mempool.replay_check_height =")
 	}, 30*time.Second, 10*time.Millisecond)
+	require.ErrorContains(t, err, "mempool.replay_check_height = 3 ")
+}
+
+func TestCopyingPeerDoesNotAnswerThatItLacksABlock(t *testing.T) {
+	stores := []*testBlocks{{}, {}}
+	for _, blocks := range stores {
+		blocks.addBlock(3)
+	}
+	mempools := startRecordingMempools(t, stores...)
+	require.Eventually(t, func() bool { return mempools[1].unobtainableHeight.Load() == 2 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		mempools[0].isCopyingHashes.Store(true)
+		return mempools[1].unobtainableHeight.Load() == 0
+	}, time.Minute, time.Millisecond)
 }
 
 func TestOrphansGetHashesBelowReplayCheckHeight(t *testing.T) {

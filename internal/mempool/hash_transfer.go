@@ -32,6 +32,10 @@ type hashTransfer struct {
 	// sentHashRequest is the only request that awaits a reply.
 	sentHashRequest atomic.Pointer[hashRequest]
 	validators      atomic.Pointer[chain.ValidatorSet]
+	// isCopyingHashes is set from a peer's first record until an attempt at every gap obtains none.
+	isCopyingHashes atomic.Bool
+	// unobtainableHeight is the last block of the latest gap if every peer has answered that it lacks it, or else zero.
+	unobtainableHeight atomic.Int64
 }
 
 type hashRequest struct {
@@ -48,7 +52,7 @@ func (m *Mempool) handleHashMessage(from p2p.ID, batch *mempoolpb.Batch) {
 		select {
 		case m.hashRequests <- hashRequest{peer: from, id: wire.Id, heights: heights, offset: wire.Offset}:
 		default:
-			m.sendHashReply(from, &mempoolpb.HashReply{Id: wire.Id})
+			m.sendHashReply(from, &mempoolpb.HashReply{Id: wire.Id, IsPartial: true})
 		}
 	} else if sent := m.sentHashRequest.Load(); sent != nil && sent.peer == from && sent.id == batch.HashReply.Id {
 		select {
@@ -71,8 +75,10 @@ func (m *Mempool) serveHashRequests(ctx context.Context) {
 		case request := <-m.hashRequests:
 			startTime, reply := time.Now(), &mempoolpb.HashReply{Id: request.id}
 			request.heights.end = min(request.heights.end, m.getHeight()+1)
+			database := m.pruned.database.Load()
+			reply.IsPartial = database == nil || m.isCopyingHashes.Load()
 			// The peer asks another node for what this one cannot read.
-			reply.Records, _ = m.readRecords(m.pruned.database.Load(), request.heights)
+			reply.Records, _ = m.readRecords(database, request.heights)
 			if len(reply.Records) > 0 {
 				remainder := reply.Records[0][min(int(request.offset), len(reply.Records[0])):]
 				reply.Records[0], reply.IsPartial = remainder[:min(len(remainder), maxBatchBytes)], len(remainder) > maxBatchBytes
@@ -90,12 +96,21 @@ func (m *Mempool) fetchMissingHashes(ctx context.Context) {
 		if database == nil || err != nil {
 			continue
 		}
+		required := heightRange{m.getFirstRequiredHeight(), searchedHeight}
+		gaps := database.listGaps(required)
 		// Pending transactions need only the latest gap.
-		for _, gap := range slices.Backward(database.listGaps(heightRange{m.getFirstRequiredHeight(), searchedHeight})) {
-			if err := m.fillGap(ctx, database, gap); err != nil && ctx.Err() == nil {
+		for index, gap := range slices.Backward(gaps) {
+			unobtainableHeight, err := m.fillGap(ctx, database, gap)
+			if index == len(gaps)-1 {
+				m.unobtainableHeight.Store(unobtainableHeight)
+			}
+			if err != nil && ctx.Err() == nil {
 				m.pruned.detectDamage(err)
 				m.reportRecordFailure(ctx, err)
 			}
+		}
+		if slices.Equal(gaps, database.listGaps(required)) {
+			m.isCopyingHashes.Store(false)
 		}
 	}
 }
@@ -131,13 +146,13 @@ func (m *Mempool) listHashSources() []p2p.ID {
 	return sources
 }
 
-// fillGap takes from each source in turn what it has of the rest of gap.
-func (m *Mempool) fillGap(ctx context.Context, database *hashDatabase, gap heightRange) error {
+// fillGap takes from each source in turn what it has of the rest of gap. It has the results of splitGap.
+func (m *Mempool) fillGap(ctx context.Context, database *hashDatabase, gap heightRange) (int64, error) {
 	for sources := m.listHashSources(); len(sources) > 0 && len(database.listGaps(gap)) > 0 && ctx.Err() == nil; {
 		var records [][]byte
 		if sources[0] == m.host.ID() {
 			records, _ = m.readRecords(database, gap)
-		} else if records = m.fetchRecords(ctx, sources[0], gap); len(records) == 0 {
+		} else if records, _ = m.fetchRecords(ctx, sources[0], gap); len(records) == 0 {
 			platform.Sleep(ctx, hashRetryDelay)
 		}
 		if len(records) == 0 {
@@ -145,54 +160,68 @@ func (m *Mempool) fillGap(ctx context.Context, database *hashDatabase, gap heigh
 		}
 		startTime := time.Now()
 		if err := database.writeRecords(gap.first, records); err != nil {
-			return err
+			return 0, err
 		}
 		gap.first += int64(len(records))
 		platform.Sleep(ctx, time.Since(startTime))
 	}
-	if gap.end-gap.first < 2 || len(database.listGaps(gap)) == 0 {
-		return nil
+	if len(database.listGaps(gap)) == 0 {
+		return 0, nil
 	}
 	return m.splitGap(ctx, database, gap)
 }
 
 // splitGap handles a gap whose first block no source has. If a peer has the last one, it bisects for the start of that
-// peer's records and copies the first, after which the next fillGap continues.
-func (m *Mempool) splitGap(ctx context.Context, database *hashDatabase, gap heightRange) error {
-	for _, peer := range m.listHashSources()[1:] {
-		var firstRecords [][]byte
-		missingHeight, availableHeight := gap.first, gap.end
-		for height := gap.end - 1; height > missingHeight && ctx.Err() == nil; {
-			if records := m.fetchRecords(ctx, peer, heightRange{height, height + 1}); len(records) > 0 {
+// peer's records and copies the first, after which the next fillGap continues. It returns the height of the last block
+// if there are peers and all answer that they lack it, or else zero.
+func (m *Mempool) splitGap(ctx context.Context, database *hashDatabase, gap heightRange) (int64, error) {
+	peers, lackingCount := m.listHashSources()[1:], 0
+	for _, peer := range peers {
+		missingHeight, availableHeight := gap.first, gap.end-1
+		firstRecords, isLacking := m.fetchRecords(ctx, peer, heightRange{availableHeight, gap.end})
+		if isLacking {
+			lackingCount++
+		}
+		if len(firstRecords) == 0 {
+			continue
+		}
+		for availableHeight-missingHeight > 1 && ctx.Err() == nil {
+			height := missingHeight + (availableHeight-missingHeight)/2
+			if records, _ := m.fetchRecords(ctx, peer, heightRange{height, height + 1}); len(records) > 0 {
 				availableHeight, firstRecords = height, records
 			} else {
 				missingHeight = height
 			}
-			height = missingHeight + (availableHeight-missingHeight)/2
 		}
-		if len(firstRecords) > 0 {
-			return database.writeRecords(availableHeight, firstRecords)
-		}
+		return 0, database.writeRecords(availableHeight, firstRecords)
 	}
-	return nil
+	if lackingCount < max(1, len(peers)) {
+		return 0, nil
+	}
+	return gap.end - 1, nil
 }
 
-// fetchRecords returns the whole records of the first blocks of heights, or none.
-func (m *Mempool) fetchRecords(ctx context.Context, peer p2p.ID, heights heightRange) [][]byte {
+// fetchRecords returns the whole records of the first blocks of heights, or else whether peer has answered that it
+// lacks the first.
+func (m *Mempool) fetchRecords(ctx context.Context, peer p2p.ID, heights heightRange) (_ [][]byte, isLacking bool) {
 	isMalformed := func(record []byte) bool { return len(record)%prunedHashSize != 0 }
 	for firstRecord := []byte(nil); len(firstRecord) < maxRecordBytes; {
 		reply := m.requestHashes(ctx, peer, heights, len(firstRecord))
 		records := reply.GetRecords()
-		if len(records) == 0 || int64(len(records)) > heights.end-heights.first ||
+		if len(records) == 0 {
+			return nil, reply != nil && !reply.IsPartial
+		}
+		if int64(len(records)) > heights.end-heights.first ||
 			slices.ContainsFunc(records, isMalformed) || reply.IsPartial && len(records[0]) != maxBatchBytes {
 			break
 		}
 		if firstRecord = append(firstRecord, records[0]...); !reply.IsPartial {
 			records[0] = firstRecord
-			return records
+			m.isCopyingHashes.Store(true)
+			return records, false
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // requestHashes returns nil if peer does not reply.

@@ -56,7 +56,8 @@ func TestUnobtainableBlocksRefuseSubmissionsUntilExcluded(t *testing.T) {
 	require.Eventually(t, func() bool { return mempool.pruned.database.Load() != nil }, time.Minute, time.Millisecond)
 	err := mempool.SubmitBatch(t.Context(), toBytes("new"))[0].Err
 	require.ErrorIs(t, err, ErrMissingBlocks)
-	require.ErrorContains(t, err, "mempool.replay_check_height = 2")
+	require.ErrorContains(t, err, "No peer is connected")
+	require.NotContains(t, err.Error(), "replay_check_height =")
 	require.Eventually(t, func() bool { return mempool.ReleaseBlocks(3) == 3 }, time.Minute, time.Millisecond)
 
 	options.ReplayCheckHeight, options.PrunedHashesPath = 2, t.TempDir()
@@ -103,11 +104,15 @@ func TestMalformedHashRepliesAreIgnored(t *testing.T) {
 	p2ptest.Start(t, hosts...)
 	fetchRecords := func(isPartial bool, records ...[]byte) [][]byte {
 		replies <- &mempoolpb.HashReply{Records: records, IsPartial: isPartial}
-		return mempool.fetchRecords(t.Context(), hosts[1].ID(), heightRange{1, 3})
+		fetched, isLacking := mempool.fetchRecords(t.Context(), hosts[1].ID(), heightRange{1, 3})
+		require.Equal(t, len(records) == 0 && !isPartial, isLacking)
+		return fetched
 	}
 	record := make([]byte, prunedHashSize)
 	require.Len(t, fetchRecords(false, nil, record), 2)
 	require.Empty(t, fetchRecords(false, record, record, record))
 	require.Empty(t, fetchRecords(false, record, record[1:]))
 	require.Empty(t, fetchRecords(true, nil))
+	require.Empty(t, fetchRecords(true))
+	require.Empty(t, fetchRecords(false))
 }

@@ -99,6 +99,7 @@ func TestSubmissionSearchesOnlyUnrecordedBlocks(t *testing.T) {
 		blocks.addBlock(height, fmt.Sprint(height))
 	}
 	mempool, _ := startPrunedHashes(t, directory, blocks)
+	mempool.host = newIdleMempool(t, &plainApplication{}).host
 	mempool.mutex.Lock()
 	mempool.height = lastHeight
 	mempool.mutex.Unlock()

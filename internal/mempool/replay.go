@@ -141,9 +141,21 @@ func (m *Mempool) searchStoredBlocks(transaction []byte, firstHeight int64) erro
 		return err
 	}
 	gap := gaps[len(gaps)-1]
-	return fmt.Errorf("%w: it is asking its peers for heights %d to %d; retry later or use another node. If no node has "+
-		"them, set mempool.replay_check_height = %d in node.toml, which lets their transactions execute again",
-		ErrMissingBlocks, gap.first, gap.end-1, gap.end)
+	err = fmt.Errorf("%w: it is asking its peers for heights %d to %d; retry later or use another node",
+		ErrMissingBlocks, gap.first, gap.end-1)
+	// A higher setting than necessary would expose transactions whose hashes a peer has.
+	switch {
+	case len(m.host.Peers()) == 0:
+		return fmt.Errorf("%w. No peer is connected; if the chain has no other node, see replay_check_height in "+
+			"docs/reference/mempool.md", err)
+	case m.isCopyingHashes.Load():
+		return fmt.Errorf("%w. The copy is in progress", err)
+	case m.unobtainableHeight.Load() != gap.end-1:
+		return fmt.Errorf("%w. Not every peer has answered yet, and those of an earlier release never do", err)
+	}
+	return fmt.Errorf("%w. No connected peer has height %d. If no other node has it, set "+
+		"mempool.replay_check_height = %d in node.toml, which can let earlier transactions execute again",
+		err, gap.end-1, gap.end)
 }
 
 // checkSkippedBlocks removes the orphans that blocks up to skippedHeight hold, and raises the checkedHeight of the

@@ -221,7 +221,7 @@ type HashReply struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// One for each consecutive block: the first 16 bytes of each transaction's hash.
 	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	// There is one record, and it lacks its end.
+	// There is one record, and it lacks its end. Without a record: the sender may have the first block later.
 	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
