@@ -4,6 +4,7 @@ package promises_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -18,6 +19,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 // sequenceApplication executes consecutive numbers, ten to a block. It takes any other transaction, as often as it
@@ -217,4 +220,52 @@ func TestBacklogWithoutNoncesCommitsInOrder(t *testing.T) {
 		heights = append(heights, run.requireCommitted(run.nodes[1], write))
 	}
 	require.IsNonDecreasing(t, heights)
+}
+
+// failingApplication proposes nothing until hasRestarted is set, and fails in FinalizeBlock while mustFail is.
+type failingApplication struct {
+	sequenceApplication
+	mustFail, hasRestarted *atomic.Bool
+}
+
+func (a *failingApplication) PrepareProposal(
+	ctx context.Context, request *abci.RequestPrepareProposal,
+) (*abci.ResponsePrepareProposal, error) {
+	if !a.hasRestarted.Load() {
+		request.Txs = nil
+	}
+	return a.sequenceApplication.PrepareProposal(ctx, request)
+}
+
+func (a *failingApplication) FinalizeBlock(
+	ctx context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
+	if a.mustFail.Load() {
+		return nil, errors.New("mustFail is set")
+	}
+	return a.sequenceApplication.FinalizeBlock(ctx, request)
+}
+
+func TestNodeThatLosesItsApplicationSavesItsTransactions(t *testing.T) {
+	t.Parallel()
+	var hasRestarted atomic.Bool
+	var applications [4]abci.Application
+	for index := range applications {
+		applications[index] = &failingApplication{mustFail: new(atomic.Bool), hasRestarted: &hasRestarted}
+	}
+	run := startRunWithApplications(t, applications, [4]int64{})
+	origins, err := run.network.SelectMembers([]string{"node:1"})
+	require.NoError(t, err)
+	origin, pending := origins[0].Supervised, []byte("pending")
+	run.submitUntilAccepted(run.nodes[0], pending)
+	origin.SuspendRestarts()
+	mustFail := applications[0].(*failingApplication).mustFail
+	mustFail.Store(true)
+	shell.WaitUntil(t, "the origin exits", func() bool { return origin.GetStatus().State == supervisor.StateStopped })
+	restartPeers := run.killPeersAndRemoveTheirPools()
+	mustFail.Store(false)
+	hasRestarted.Store(true)
+	restartPeers()
+	require.NoError(t, origin.ResumeRestarts())
+	run.requireCommitted(run.nodes[1], pending)
 }

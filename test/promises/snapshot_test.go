@@ -44,6 +44,16 @@ func (run *run) pruneAndRestartPeers() {
 	}
 }
 
+func (run *run) killPeersAndRemoveTheirPools() (restart func()) {
+	restart = run.applyFault(scenario.Kill, "node:2-4")
+	peers, err := run.network.SelectMembers([]string{"node:2-4"})
+	require.NoError(run.t, err)
+	for _, peer := range peers {
+		require.NoError(run.t, os.RemoveAll(filepath.Join(peer.Home, "data", "mempool")))
+	}
+	return restart
+}
+
 func TestExternalApplicationExecutesBytesOnceAfterASnapshot(t *testing.T) {
 	t.Parallel()
 	run, application := startPruningExternalRun(t, [4]int64{20, 20, 20, 20})
@@ -70,20 +80,13 @@ func TestAcceptedTransactionsExecuteOnceAfterASnapshot(t *testing.T) {
 	run.pauseSigner(1)
 	application.isRefusing.Store(true)
 	run.submitUntilAccepted(run.nodes[0], paid, pending)
-	restartPeers := run.applyFault(scenario.Kill, "node:2-4")
-	members, err := run.network.SelectMembers([]string{"node"})
+	restartPeers := run.killPeersAndRemoveTheirPools()
+	origins, err := run.network.SelectMembers([]string{"node:1"})
 	require.NoError(t, err)
-	for _, member := range members {
-		path := filepath.Join(member.Home, "data", "mempool")
-		if member.Validator != 1 {
-			require.NoError(t, os.RemoveAll(path))
-			continue
-		}
-		shell.WaitUntil(t, "the origin saves the last copy", func() bool {
-			saved, _ := os.ReadFile(path)
-			return bytes.Contains(saved, pending)
-		})
-	}
+	shell.WaitUntil(t, "the origin saves the last copy", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(origins[0].Home, "data", "mempool"))
+		return bytes.Contains(saved, pending)
+	})
 	restartOrigin := run.applyFault(scenario.Kill, "node:1")
 	application.isRefusing.Store(false)
 	restartPeers()
