@@ -198,7 +198,17 @@ func (s *Syncer) replayAfterRepair(ctx context.Context, height int64) error {
 	return nil
 }
 
-// restoreApplication takes any snapshot from which the stored blocks or those of peers continue.
+// restoreApplication takes any snapshot from which the stored blocks or those of peers continue. If there is none,
+// it has the blocks since an earlier snapshot repaired, which also prove that snapshot.
 func (s *Syncer) restoreApplication(ctx context.Context) error {
-	return s.replacePrunedBlocks(ctx, max(1, s.config.Store.Base()-1))
+	minHeight, isIntact := max(1, s.config.Store.Base()-1), len(s.config.Store.ListDamage()) == 0
+	err := s.replacePrunedBlocks(ctx, minHeight)
+	mismatch := s.config.Executor.GetMismatch()
+	if err != nil || mismatch == nil || !isIntact || time.Now().Before(s.snapshotTime) {
+		return err
+	}
+	if offers := s.fetchOffers(ctx, hasBlock(minHeight), mismatch.ApplicationHeight+1, minHeight-1); len(offers) > 0 {
+		return s.config.Store.LowerBase(int64(offers[0].description.Height) + 1)
+	}
+	return nil
 }

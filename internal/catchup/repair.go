@@ -187,13 +187,13 @@ func (s *Syncer) repairHeights(
 		return err
 	}
 	entries := make([]store.Entry, lastHeight-firstHeight+1)
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(requestsPerPeer)
 	for index := range entries {
 		group.Go(func() (err error) {
 			height := firstHeight + int64(index)
 			verify := s.newRepairVerifier(height, lastHeight, after)
-			entries[index], err = s.fetchEntry(ctx, peer, height, proof.state.Rules, verify)
+			entries[index], err = s.fetchEntry(groupContext, peer, height, proof.state.Rules, verify)
 			return err
 		})
 	}

@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
@@ -177,4 +179,42 @@ func TestRefuseForgedRepair(t *testing.T) {
 			require.Equal(t, damage, node.Store.ListDamage())
 		})
 	}
+}
+
+func TestNodeWithKeyStoresEachRepairOnce(t *testing.T) {
+	t.Parallel()
+	c := newDamagedCopy(t, 0)
+	c.removePath(c.getSegmentPath(1))
+	hosts := p2ptest.NewHosts(t, 2, func(_ int, options *p2p.Options) {
+		_, key := chaintest.NewKey("validator")
+		p2ptest.Endorse(options, key)
+	})
+	node := c.network.StartNode(t, c.options)
+	syncer := New(newConfig(hosts[0], node))
+	startSyncer(t, newConfig(hosts[1], c.source))
+	p2ptest.Start(t, hosts...)
+	require.Eventually(t, func() bool {
+		syncer.client.refreshPeers(t.Context())
+		return syncer.peers.countPeers(isAbove(0)) == 1
+	}, p2ptest.Timeout, 10*time.Millisecond)
+	require.NoError(t, syncer.repairRange(t.Context(), node.Store.ListDamage()[0]))
+	names, err := c.options.FS.List("data/blocks")
+	require.NoError(t, err)
+	require.Len(t, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "repair-") }), 1)
+}
+
+func TestRestoreSnapshotBelowTheOwnBase(t *testing.T) {
+	t.Parallel()
+	c := newDamagedCopy(t, 4)
+	peer := c.network.StartNode(t, executiontest.Options{CheckpointInterval: 20})
+	t.Run("sync the peer", func(t *testing.T) { syncNode(t, peer, c.source) })
+	peer.WaitForCheckpoint(t)
+	c.removePath("data/app")
+	node := c.network.StartNode(t, c.options)
+	require.Greater(t, node.Store.Base(), int64(21))
+	t.Run("restore", func(t *testing.T) { syncNode(t, node, peer) })
+	require.NoError(t, node.Close())
+	node = c.network.StartNode(t, c.options)
+	require.NoError(t, peer.ApplyBlock(t.Context(), node.CommitBlock(t)))
+	require.Empty(t, node.Store.ListDamage())
 }

@@ -35,7 +35,12 @@ func (s *Syncer) replacePrunedBlocks(ctx context.Context, minHeight int64) error
 	if !errors.Is(err, errNoSnapshot) {
 		return err
 	}
-	if ctx.Err() == nil {
+	switch mismatch := s.config.Executor.GetMismatch(); {
+	case ctx.Err() != nil:
+	case mismatch != nil && errors.Is(mismatch.Cause, store.ErrPruned):
+		s.setProblem(fmt.Sprintf("this node has pruned block %d: %v; if peers hold every block, empty the data of node "+
+			"and application", minHeight, err))
+	default:
 		s.setProblem(fmt.Sprintf("peers have pruned block %d: %v", minHeight, err))
 	}
 	if errors.Is(err, errUntrusted) {

@@ -40,6 +40,16 @@ func (s *Store) continueFrom(checkpoint Checkpoint, base int64) error {
 	})
 }
 
+// LowerBase durably retains the heights from base on again. Those that are gone count as damaged until their repair.
+func (s *Store) LowerBase(base int64) error {
+	return s.runWrite(fmt.Sprintf("lower the base to height %d", base), func() error {
+		if err := s.startSegment(1, s.head, min(base, s.base), s.pending); err != nil {
+			return err
+		}
+		return s.detectMissingSegments()
+	})
+}
+
 // Prune raises Base to retainHeight, but not above Height, and removes the segments that only lower heights need.
 func (s *Store) Prune(retainHeight int64) error {
 	return s.runWrite(fmt.Sprintf("prune below height %d", retainHeight), func() error {
