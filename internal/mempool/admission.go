@@ -56,6 +56,10 @@ func (m *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Resu
 	if err := m.checkLinks(); err != nil {
 		return slices.Repeat([]Result{{Err: err}}, len(transactions))
 	}
+	if m.hasOwnOrphans.Load() && m.adoptOrphans(ctx) {
+		err := fmt.Errorf("%w: those accepted earlier wait until the node has caught up", ErrBusy)
+		return slices.Repeat([]Result{{Err: err}}, len(transactions))
+	}
 	return m.admitTransactions(ctx, transactions, sourceClient, m.getHeight())
 }
 
@@ -208,6 +212,7 @@ func (m *Mempool) startForwarding(accepted *entry, from source) {
 	m.markLocal(accepted, from == sourceBackup)
 	m.recentDrops.Remove(accepted.hash)
 	m.linkPredecessor(accepted)
+	m.acceptsProbe = false
 	if !m.detectStall() && !m.isChainFull() {
 		m.queueForForwarding(accepted)
 	}

@@ -29,6 +29,8 @@ type backup struct {
 	checkedHeight int64
 	// retryHeight is not zero once the pool has refused this orphan.
 	retryHeight int64
+	// predecessor is what a peer with a plain application has stated, or zero.
+	predecessor shortHash
 }
 
 // originBackups holds the backups of one peer in order of arrival, including removed ones.
@@ -161,6 +163,7 @@ func (m *Mempool) removeReleased(from p2p.ID, transactions [][]byte) {
 	for _, transaction := range transactions {
 		if held := m.backups.findBackup(m.backups.origins[from], transaction); held != nil {
 			m.backups.removeBackup(held)
+			m.resolved.Add(computeShortHash(transaction), true)
 		}
 	}
 }

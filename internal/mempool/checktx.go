@@ -96,6 +96,9 @@ func (m *Mempool) applyRecheck(checked *entry, result Result) {
 	defer m.mutex.Unlock()
 	checked.needsRecheck = false
 	closeAndClear(&m.firstRecheckDone)
+	if !result.Response.IsOK() {
+		m.releaseSuccessors(checked.transaction, true)
+	}
 	switch {
 	case result.Response.IsOK() || checked.isRemoved:
 	case checked.isLocal && checked.mayLackPredecessor:
@@ -144,7 +147,7 @@ func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// A transaction that this application refuses must not block its successors.
-	m.releaseSuccessors(transaction)
+	m.releaseSuccessors(transaction, !result.IsPending())
 	if !result.IsPending() {
 		return result
 	}

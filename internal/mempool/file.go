@@ -44,9 +44,11 @@ type pendingFile struct {
 	compactionSignal         chan struct{}
 }
 
-func appendRecords(content []byte, height int64, transactions [][]byte) []byte {
+func appendRecords(content []byte, height int64, transactions [][]byte, predecessor ...byte) []byte {
 	for batch := range splitBatches(transactions, maxBatchBytes) {
-		body := chain.MustMarshal(&mempoolpb.SavedBatch{Version: fileVersion, Height: height, Transactions: batch})
+		body := chain.MustMarshal(&mempoolpb.SavedBatch{
+			Version: fileVersion, Height: height, Transactions: batch, Predecessor: predecessor,
+		})
 		content = binary.BigEndian.AppendUint32(content, uint32(len(body)))
 		content = append(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(body)), body...)
 	}
@@ -94,7 +96,10 @@ func (m *Mempool) LoadFile() error {
 				"transactions again", m.options.Path, record.Version, fileVersion)
 		}
 		for _, transaction := range record.Transactions {
-			m.backups.insertBackup(orphanOrigin, backup{transaction: transaction, checkedHeight: record.Height})
+			loaded := backup{transaction: transaction, checkedHeight: record.Height}
+			copy(loaded.predecessor[:], record.Predecessor)
+			m.backups.insertBackup(orphanOrigin, loaded)
+			m.hasOwnOrphans.Store(m.checker == nil)
 		}
 	}
 	return nil
@@ -147,17 +152,26 @@ func (m *Mempool) encodeFile() []byte {
 	// Of two records that conflict, the later one enters the pool.
 	slices.SortFunc(backups, func(first, second *backup) int { return cmp.Compare(first.sequence, second.sequence) })
 	var content []byte
+	localRecords := m.encodeLocal(true)
 	for _, held := range backups {
 		if held.transaction == nil {
 			continue
+		}
+		// A peer's copy must not change the order of the local entries, which follow.
+		if local := m.findEntry(held.transaction); m.checker == nil && local != nil && local.isSaved {
+			continue
+		}
+		var predecessor []byte
+		if pending := m.getPendingPredecessor(held); pending != (shortHash{}) {
+			predecessor = pending[:]
 		}
 		height := held.checkedHeight
 		if height >= m.skippedHeight {
 			height = max(height, m.height)
 		}
-		content = appendRecords(content, height, [][]byte{held.transaction})
+		content = appendRecords(content, height, [][]byte{held.transaction}, predecessor...)
 	}
-	return append(content, m.encodeLocal(true)...)
+	return append(content, localRecords...)
 }
 
 // rewriteFile requires fileMutex.

@@ -293,7 +293,7 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	case batch.BackupId != 0:
 		m.handleBackupRequest(from, &batch)
 	}
-	m.storePredecessors(&batch)
+	m.storePredecessors(from, &batch)
 	costBytes := len(payload) + transitOverheadBytes*(1+len(batch.Transactions))
 	if batch.MustForward {
 		m.addTransitBatch(batch.Transactions, costBytes, batch.NextHeight)

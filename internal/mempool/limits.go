@@ -51,6 +51,10 @@ type congestion struct {
 	refusedPriority float64
 	// isBacklogged is set while overdue transactions exceed the resend budgets of the next proposers.
 	isBacklogged bool
+	// A plain application's transactions commit in order, so proposers have refused or omitted the local entries below
+	// committedSequence. Only a later transaction can show that, so acceptsProbe admits one while none commits.
+	committedSequence uint64
+	acceptsProbe      bool
 }
 
 func (c *congestion) recordBlock(blockBytes, localBytes, maxBlockBytes int) {
@@ -97,14 +101,16 @@ func (m *Mempool) isLinkCongested() bool {
 	return m.blockBytes > maxBackupBatchBytes
 }
 
-func (m *Mempool) estimateCongestion() {
+// estimateCongestion follows a block that has committed localBytes of this node's transactions.
+func (m *Mempool) estimateCongestion(localBytes int) {
 	m.refusedPriority = math.Inf(-1)
+	m.acceptsProbe = localBytes == 0 && m.lastLocal != nil && m.height-m.lastLocal.addedHeight > overdueBlocks
 	remainingBytes, isOverdue := maxBacklogBlocks*m.drainBytes, false
 	if float64(m.local.bytes) <= remainingBytes {
 		return
 	}
 	for ranked := range m.rankExecutable() {
-		if !ranked.isLocal {
+		if !ranked.isLocal || m.checker == nil && ranked.sequence < m.committedSequence {
 			continue
 		}
 		remainingBytes -= float64(len(ranked.transaction))
@@ -172,7 +178,7 @@ func (m *Mempool) checkSenderLimits(added *entry) error {
 }
 
 func (m *Mempool) checkCongestion(added *entry) error {
-	if added.feePerByte > m.refusedPriority {
+	if added.feePerByte > m.refusedPriority || m.acceptsProbe {
 		return nil
 	}
 	if m.checker == nil {

@@ -75,6 +75,10 @@ type Mempool struct {
 	hasOwnQuorum atomic.Bool
 	replication  replication
 	orphanSignal chan struct{}
+	// takeoverMutex is taken before checkSlot.
+	takeoverMutex sync.Mutex
+	// hasOwnOrphans is set while a plain application's transactions from before a restart or a skip await their check.
+	hasOwnOrphans atomic.Bool
 	checkState
 	pendingFile
 	pruned prunedHashes

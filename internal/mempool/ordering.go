@@ -4,6 +4,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const (
@@ -27,7 +28,8 @@ type ordering struct {
 	// predecessors holds the latest statement of a peer about each transaction.
 	predecessors *simplelru.LRU[shortHash, shortHash]
 	// resolved holds the transactions that need no waiting for: those that are in the pool, refused or committed.
-	resolved *simplelru.LRU[shortHash, struct{}]
+	// The value is false for those in the pool.
+	resolved *simplelru.LRU[shortHash, bool]
 	// deferred holds forwarded transactions by their missing predecessor, until the next block.
 	deferred      map[shortHash][][]byte
 	deferredBytes int
@@ -36,7 +38,7 @@ type ordering struct {
 func (o *ordering) initializeOrdering() {
 	// NewLRU fails only for a size below 1.
 	o.predecessors, _ = simplelru.NewLRU[shortHash, shortHash](maxOrderedTransactions, nil)
-	o.resolved, _ = simplelru.NewLRU[shortHash, struct{}](maxOrderedTransactions, nil)
+	o.resolved, _ = simplelru.NewLRU[shortHash, bool](maxOrderedTransactions, nil)
 	o.deferred = map[shortHash][][]byte{}
 }
 
@@ -74,14 +76,18 @@ func (m *Mempool) encodePredecessors(transactions [][]byte) (encoded []byte) {
 	return encoded
 }
 
-func (m *Mempool) storePredecessors(batch *mempoolpb.Batch) {
+func (m *Mempool) storePredecessors(from p2p.ID, batch *mempoolpb.Batch) {
 	if m.checker != nil || len(batch.Predecessors) != shortHashSize*len(batch.Transactions) {
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for index, transaction := range batch.Transactions {
-		m.predecessors.Add(computeShortHash(transaction), shortHash(batch.Predecessors[index*shortHashSize:]))
+		predecessor := shortHash(batch.Predecessors[index*shortHashSize:])
+		m.predecessors.Add(computeShortHash(transaction), predecessor)
+		if held := m.backups.findBackup(m.backups.origins[from], transaction); held != nil && batch.BackupId != 0 {
+			held.predecessor = predecessor
+		}
 	}
 }
 
@@ -102,9 +108,9 @@ func (m *Mempool) deferTransaction(transaction []byte) {
 	}
 }
 
-func (m *Mempool) releaseSuccessors(checked []byte) {
+func (m *Mempool) releaseSuccessors(checked []byte, isRefused bool) {
 	hash := computeShortHash(checked)
-	m.resolved.Add(hash, struct{}{})
+	m.resolved.Add(hash, isRefused)
 	if successors := m.deferred[hash]; successors != nil {
 		delete(m.deferred, hash)
 		m.addReceived(successors, m.height+1)
@@ -122,12 +128,12 @@ func (m *Mempool) advanceOrdering(committed [][]byte, isSkip bool) {
 		m.resolved.Purge()
 	}
 	for _, transaction := range committed {
-		m.resolved.Add(computeShortHash(transaction), struct{}{})
+		m.resolved.Add(computeShortHash(transaction), true)
 	}
 	// A repetition of a pending transaction is not checked again, so the commits must not evict it.
 	for _, pending := range m.entries {
 		if !pending.isRemoved {
-			m.resolved.Add(computeShortHash(pending.transaction), struct{}{})
+			m.resolved.Add(computeShortHash(pending.transaction), false)
 		}
 	}
 }
@@ -138,4 +144,51 @@ func (m *Mempool) expireRemote(expired *entry) {
 		m.resolved.Remove(computeShortHash(expired.transaction))
 	}
 	m.removeEntry(expired)
+}
+
+// getPendingPredecessor returns the predecessor of held at its origin, or zero if that is committed or refused.
+func (m *Mempool) getPendingPredecessor(held *backup) shortHash {
+	if isFinal, _ := m.resolved.Peek(held.predecessor); isFinal {
+		return shortHash{}
+	}
+	return held.predecessor
+}
+
+// orderOrphans puts each orphan after its predecessor, since a new holder gets the newest transaction first. It omits
+// those whose predecessor is only at another node, for gapLifetimeBlocks: that node may have dropped or lost it.
+func (m *Mempool) orderOrphans(due []orphan) (ordered []orphan) {
+	hashes, isDue, isLocal := make([]shortHash, len(due)), map[shortHash]bool{}, map[shortHash]bool{}
+	for index, candidate := range due {
+		hashes[index] = computeShortHash(candidate.transaction)
+		isDue[hashes[index]] = true
+	}
+	for hash := range m.localByHash {
+		isLocal[shortHash(hash[:])] = true
+	}
+	successors, isOrdered := map[shortHash][]int{}, make([]bool, len(due))
+	appendWithSuccessors := func(first int) {
+		for queue := []int{first}; len(queue) > 0; queue = queue[1:] {
+			if index := queue[0]; !isOrdered[index] {
+				isOrdered[index], isDue[hashes[index]], isLocal[hashes[index]] = true, false, true
+				ordered, queue = append(ordered, due[index]), append(queue, successors[hashes[index]]...)
+			}
+		}
+	}
+	hasTimedOut := func(candidate orphan) bool { return m.height-candidate.held.addedHeight > gapLifetimeBlocks }
+	for index, candidate := range due {
+		predecessor := m.getPendingPredecessor(candidate.held)
+		if !isDue[candidate.held.predecessor] &&
+			(predecessor == shortHash{} || isLocal[predecessor] || hasTimedOut(candidate)) {
+			appendWithSuccessors(index)
+		} else {
+			successors[candidate.held.predecessor] = append(successors[candidate.held.predecessor], index)
+		}
+	}
+	// The statements of several origins can form a cycle.
+	for index, candidate := range due {
+		if hasTimedOut(candidate) {
+			appendWithSuccessors(index)
+		}
+	}
+	return ordered
 }

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +49,73 @@ func TestRefusedOrDroppedPredecessorBlocksNothing(t *testing.T) {
 	origin.removeEntry(origin.findEntry([]byte("8")))
 	forward("1", "0", "7")
 	require.Equal(t, toBytes("0", "1"), proposer.List(10))
+}
+
+// newHolder returns a node with the backups of held, of an origin that has accepted "a" to "d".
+func newHolder(t *testing.T, held ...string) *Mempool {
+	holder := newIdleMempool(t, &plainApplication{})
+	origin, _ := newForwarder(t, holder, "a", "b", "c", "d")
+	require.NoError(t, holder.handleBatch(p2p.ID{1}, chain.MustMarshal(&mempoolpb.Batch{
+		BackupId: 1, Transactions: toBytes(held...), Predecessors: origin.encodePredecessors(toBytes(held...)),
+	})))
+	return holder
+}
+
+func restartIdleMempool(t *testing.T, stopped *Mempool) *Mempool {
+	restarted := newIdleMempool(t, &plainApplication{})
+	restarted.options.Path = filepath.Join(t.TempDir(), "mempool")
+	stopped.options.Path = restarted.options.Path
+	stopped.replication.isStopping.Store(true)
+	require.NoError(t, stopped.rewriteFile())
+	require.NoError(t, restarted.LoadFile())
+	return restarted
+}
+
+func TestTakeoverKeepsTheOrderOfTheOrigin(t *testing.T) {
+	for _, mustRestart := range []bool{false, true} {
+		holder := newHolder(t, "d", "b", "c")
+		if mustRestart {
+			holder = restartIdleMempool(t, holder)
+		}
+		holder.markOrphaned(p2p.ID{1})
+		holder.adoptOrphans(t.Context())
+		require.Empty(t, holder.List(10))
+		holder.Update(newState(1), toBytes("a"))
+		holder.adoptOrphans(t.Context())
+		require.Equal(t, toBytes("b", "c", "d"), holder.List(10))
+	}
+}
+
+func TestTakeoverWaitsForALostPredecessorUntilTheTimeout(t *testing.T) {
+	holder := newHolder(t, "d", "c")
+	holder.markOrphaned(p2p.ID{1})
+	holder.Update(newState(gapLifetimeBlocks+1), nil)
+	holder.adoptOrphans(t.Context())
+	require.Equal(t, toBytes("c", "d"), holder.List(10))
+}
+
+func TestSavedTransactionsPrecedeNewSubmissions(t *testing.T) {
+	origin := newHolder(t, "b")
+	origin.admitTransactions(t.Context(), toBytes("a", "b", "c"), sourceClient, 0)
+	origin = restartIdleMempool(t, origin)
+	origin.hasOwnQuorum.Store(true)
+	submitAll(t, origin, "d")
+	origin.adoptOrphans(t.Context())
+	require.Equal(t, toBytes("a", "b", "c", "d"), origin.List(10))
+}
+
+func TestOmittedTransactionsAreNoCongestion(t *testing.T) {
+	origin := newIdleMempool(t, &plainApplication{})
+	submitText := func(text string) error {
+		return origin.admitTransactions(t.Context(), toBytes(text), sourceClient, 0)[0].Err
+	}
+	for index := range 40 {
+		require.NoError(t, submitText(fmt.Sprintf("%250d", index)))
+	}
+	origin.Update(newState(10), nil)
+	require.NoError(t, submitText("probe"))
+	require.ErrorIs(t, submitText("second"), ErrCongested)
+	origin.Update(newState(11), toBytes("probe"))
+	require.NoError(t, submitText("second"))
+	require.NoError(t, submitText("third"))
 }

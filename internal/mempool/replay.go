@@ -92,6 +92,7 @@ func (m *Mempool) suspendPending(skippedHeight int64) {
 		}
 		if pending.isLocal {
 			m.moveToOrphans(pending)
+			m.hasOwnOrphans.Store(true)
 		} else {
 			m.removeEntry(pending)
 		}

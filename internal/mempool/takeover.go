@@ -44,6 +44,11 @@ func (m *Mempool) listDueOrphans() (due []orphan, height, skippedHeight int64) {
 	if m.checker != nil {
 		// The newest go first. If two compete for a nonce or a balance, their origin has dropped the older one.
 		slices.SortFunc(due, func(first, second orphan) int { return cmp.Compare(second.held.sequence, first.held.sequence) })
+	} else if len(due) > 0 {
+		due = m.orderOrphans(due)
+	}
+	if len(due) == 0 {
+		m.hasOwnOrphans.Store(false)
 	}
 	return due, m.height, m.skippedHeight
 }
@@ -59,6 +64,8 @@ func (m *Mempool) adoptInBackground(ctx context.Context) {
 
 // adoptOrphans makes the orphans local. It reports whether they must wait until the node is current.
 func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
+	m.takeoverMutex.Lock()
+	defer m.takeoverMutex.Unlock()
 	due, _, skippedHeight := m.listDueOrphans()
 	if len(due) == 0 || !m.options.IsCurrent() {
 		return len(due) > 0
@@ -91,6 +98,9 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if skippedHeight == m.skippedHeight {
+		m.hasOwnOrphans.Store(false)
+	}
 	newCount := 0
 	for _, candidate := range due {
 		result := Result{Err: fmt.Errorf("%w: those up to height %d", ErrMissingBlocks, skippedHeight)}

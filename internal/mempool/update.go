@@ -78,7 +78,7 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	m.logDrops()
 	m.releaseBackups()
 	m.recordBlock(blockBytes, localBytes, m.maxBlockBytes)
-	m.estimateCongestion()
+	m.estimateCongestion(localBytes)
 	m.replication.isCutOff.Store(false)
 	if len(m.received) > 0 {
 		sendSignal(m.receivedSignal)
@@ -133,6 +133,9 @@ func (m *Mempool) removeCommitted(committed [][]byte) (blockBytes, localBytes in
 		// Clients give a waiting transaction to further nodes, which must not all count it toward their share.
 		if found != nil && found.isLocal && m.height-found.forwardedHeight <= remoteLifetimeBlocks {
 			localBytes += len(transaction)
+		}
+		if found != nil && found.isLocal {
+			m.committedSequence = max(m.committedSequence, found.sequence)
 		}
 		if found != nil && found.account == nil {
 			m.removeEntry(found)

@@ -283,8 +283,10 @@ type SavedBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// No block up to this height holds the transactions.
-	Height        int64    `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Transactions  [][]byte `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Height       int64    `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Transactions [][]byte `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// For a single transaction of a peer: its entry of Batch.predecessors.
+	Predecessor   []byte `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *SavedBatch) GetHeight() int64 {
 func (x *SavedBatch) GetTransactions() [][]byte {
 	if x != nil {
 		return x.Transactions
+	}
+	return nil
+}
+
+func (x *SavedBatch) GetPredecessor() []byte {
+	if x != nil {
+		return x.Predecessor
 	}
 	return nil
 }
@@ -422,12 +431,13 @@ const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"b\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\x84\x01\n" +
 	"\n" +
 	"SavedBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\x12\"\n" +
-	"\ftransactions\x18\x03 \x03(\fR\ftransactions\"G\n" +
+	"\ftransactions\x18\x03 \x03(\fR\ftransactions\x12 \n" +
+	"\vpredecessor\x18\x04 \x01(\fR\vpredecessor\"G\n" +
 	"\vBackupReply\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStoredB9Z7github.com/haltsafe/haltsafe/internal/mempool/mempoolpbb\x06proto3"

@@ -1,0 +1,14 @@
+# Transactions that proposers omitted closed their node
+
+**Found by:** a model that wrote none of the code, testing external applications.
+
+**Symptom:** After 10 KB that no proposer would include, a node refused every submission as congested for 600 blocks of an idle chain.
+
+**Cause:** They counted as a backlog that does not drain, and without fees no transaction could outrank them.
+
+**Fix:** Those that a later local transaction has passed do not count. While none commits, the node accepts one every 5 blocks.
+Ignoring the backlog after an empty block was rejected: one faulty proposer would end all backpressure.
+
+**Test:** `TestOmittedTransactionsAreNoCongestion`.
+
+**Cost:** The node still refuses until that one has committed, and for 5 more blocks if it is omitted too.

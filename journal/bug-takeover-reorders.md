@@ -1,0 +1,17 @@
+# A restart of the origin reordered its backlog
+
+**Found by:** a model that wrote none of the code, testing external applications.
+
+**Symptom:** An older write of one client executed after a newer one.
+
+**Cause:** A new holder gets the newest transaction first, and the others a moment later or never. It took them over in that
+order. A restarted origin could also check a new submission, or a peer's copy, before its own saved transactions.
+
+**Fix:** A backup keeps its predecessor, also in the file, and is taken over only after that one is local, refused or committed.
+A submission first completes the takeover of the node's own transactions.
+
+**Test:** `TestTakeoverKeepsTheOrderOfTheOrigin`, `TestTakeoverWaitsForALostPredecessorUntilTheTimeout`,
+`TestSavedTransactionsPrecedeNewSubmissions`.
+
+**Cost:** If the predecessor is lost, its successors wait for up to 60 blocks. A holder cannot tell that from a predecessor that waits
+longer at another node, and then passes it.
