@@ -10,8 +10,5 @@ application waited for a block that nobody had.
 **Fix:** Before it decides against a snapshot, the node fetches the block. A first version still waited for a peer's
 last block before its gap, which no header proves, so a repair's next block must be available too.
 
-Open: an empty application still executes first blocks that lead into a gap, and is offered the snapshot afterwards. The
-node would have to check that the peers' ranges connect, and still use those blocks if no snapshot exists.
-
 **Test:** `TestRestoreSnapshotOfPeerWithGapFromBlockOne`, `TestRestoreSnapshotIfOnlyThePeersLastBlockIsMissing`.
 The rest has [its own fix](bug-sync-into-gap.md).

@@ -10,7 +10,9 @@ snapshot, and emptying both repeated that.
 **Fix:** It first follows the peers' intact ranges downward. A gap counts only if every peer refuses that block and a
 header above it satisfies the trust rule, so false ranges cost 5 s at most. An empty application also gets no replay
 across a gap in the node's own store, or after a rejected snapshot, whose status now says to empty the application.
-Asking peers before every replay would have saved that one attempt, but would delay each start of an in-memory application.
+
+**Open:** That first rejection remains for an emptied application of a node that is behind its peers' retention
+(`test/known/replay_before_snapshot.py`). Asking peers before every replay would avoid it, but delay each start of an in-memory application.
 
 **Test:** `TestKeepApplicationEmptyBeforeAGap`, `TestFindNoGapBetweenAdjacentRangesOrBelowUnprovenHeight`.
 

@@ -52,6 +52,7 @@ var expectedFailures = map[string]expectedFailure{
 	"pending_lost_in_joint_crash.py":    {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
 	"single_holder_events.py":           {symptom: `the repaired block has the event 'forged'`},
 	"isolated_empty_nodes.py":           {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
+	"replay_before_snapshot.py":         {symptom: `the node waits: .*OfferSnapshot returned REJECT`},
 	"hung_proposers.py":                 {symptom: `a block took \d+ s`, isRace: true},
 	"stock_expired_lease.py":            {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_three_holders.py":            {symptom: `no block \d+ after the third replica's return`, isRace: true},
