@@ -123,3 +123,15 @@ func TestStakeOfASetFrozenUnderTheFirstRulesStaysBonded(t *testing.T) {
 	require.EqualValues(t, 7, network.getNextPower(0))
 	require.EqualValues(t, 700, network.state.sums.unbonding)
 }
+
+// The engine commits only a key's earliest offense, which the offender can sign afterwards.
+func TestEarlierOffenseDoesNotShieldStakeOfALaterOne(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	require.Zero(t, network.execute(0, transaction.KindDelegate, 0, 99_000))
+	require.Zero(t, network.execute(0, transaction.KindUndelegate, 0, 99_000))
+	require.EqualValues(t, 1000, network.powers[3][getAddress(0)])
+	network.finalizeBlock()
+	network.addEvidence(0, 1)
+	network.finalizeBlock()
+	require.EqualValues(t, 5000, network.state.Burned)
+}
