@@ -18,5 +18,5 @@ stake has moved. A storage two blocks after the retirement needs the source's co
 **Alternatives:** Ending every halt proof with its attesters' quorum would need no statement, but would affect each launch and power loss. Proving the skipped sets takes one
 header per height, without a bound.
 
-**Still open, by reading:** A receipt names no height. A restored source can confirm against an old one, and then states its current height. A target replica that has
+**Related:** [A receipt named no height](bug-receipt-without-height.md).
 the first storage proof uses the lower height, but one without it cannot. A fix needs the height in the signed receipt, which released sources could not verify.

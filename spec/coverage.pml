@@ -15,7 +15,8 @@ bool is_stored[3];
 byte asked_height[3]; /* of the source's last request before the storage */
 
 bool is_source_member, is_source_dead;
-bool has_receipt, is_active;
+bool is_active;
+byte receipt_height; /* of the first storage proof */
 byte covered_height = RETIRED_HEIGHT;
 bool is_known_storer[3]; /* in the target's memory */
 
@@ -78,7 +79,8 @@ end:
 	}
 	/* A storage proof. */
 	:: d_step {
-		is_stored[current_set] = true; is_stored[next_set] = true; has_receipt = true;
+		is_stored[current_set] = true; is_stored[next_set] = true;
+		receipt_height = (receipt_height == 0 -> height : receipt_height);
 		is_active = is_active || includes_retired_set && asked_height[current_set] == 0 && asked_height[next_set] == 0;
 		if
 		:: is_active && is_renewable && has_no_later_request(current_set) && has_no_later_request(next_set) ->
@@ -88,7 +90,16 @@ end:
 		fi
 	}
 	/* The source confirms its retirement against a receipt. */
-	:: d_step { has_receipt && !is_active -> is_source_member = false; is_active = true }
+	:: d_step { receipt_height > 0 && !is_active -> is_source_member = false; is_active = true }
+	/* The same after a restore, which has lost the height of the first retirement. */
+	:: d_step { receipt_height > 0 && !is_active ->
+		is_source_member = false; is_active = true;
+#ifdef RECEIPT_WITHOUT_HEIGHT
+		covered_height = height
+#else
+		covered_height = receipt_height
+#endif
+	}
 	/* The target verifies the height. It may skip any. */
 	:: d_step { is_active && (height == covered_height + 1 && current_set == previous_set || is_renewable && is_known_storer[current_set]) ->
 		raise_value(covered_height, height)

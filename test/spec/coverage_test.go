@@ -13,6 +13,7 @@ func TestHandoverAcrossValidatorSets(t *testing.T) {
 		{"a renewal skips any number of heights", "NO_DISTANCE_LIMIT", bothClustersSign},
 		{"a renewal skips two heights", "DISTANCE_OF_THREE", bothClustersSign},
 		{"a renewal counts attesters that have answered the source", "RENEWAL_IGNORES_REQUESTS", bothClustersSign},
+		{"a receipt names no height", "RECEIPT_WITHOUT_HEIGHT", bothClustersSign},
 		{"a storage at any height is uncontested", "LATE_STORAGE_IS_UNCONTESTED", bothClustersSign},
 		{"an uncontested storage omits the set of the retirement", "NO_PREVIOUS_SET", bothClustersSign},
 	})

@@ -70,9 +70,10 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	}
 	best.GenesisHash = findGenesisHash(slices.Concat(source, target))
 	step := Step{Waiting: "the claim to commit"}
+	retire := &protocol.Retire{Claim: claim, Receipt: best.Receipt, StorageHeight: best.StorageHeight}
 	if best.IsActive() && best.Supplement == nil {
 		if best.Supplement = findSupplement(source, &best); best.Supplement == nil {
-			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, Receipt: best.Receipt})
+			step.Source = planRetirement(source, claims.Latest, retire)
 		}
 	}
 	if isHandoverComplete(target, claim) {
@@ -82,11 +83,11 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	}
 	if !best.IsActive() {
 		if retirements := collectRetirements(source, claims.Latest, claim, best.Stored); retirements == nil {
-			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, Receipt: best.Receipt})
+			step.Source = planRetirement(source, claims.Latest, retire)
 		} else if best.Claim == nil || best.Stored {
 			best = protocol.Handover{
 				Claims: claims, Claim: claim, Retirements: retirements, Stored: best.Stored, Receipt: best.Receipt,
-				GenesisHash: best.GenesisHash,
+				StorageHeight: best.StorageHeight, GenesisHash: best.GenesisHash,
 			}
 			best.Supplement = findSupplement(source, &best)
 		}

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -51,9 +52,9 @@ func VerifyHandover(custody Custody, handover *protocol.Handover) (*Handover, er
 	verified := protocol.Handover{
 		Claims: claims, Claim: claim.claim, Retirements: handover.Retirements, Supplement: handover.Supplement,
 	}
-	if claim.isSignedByMember(GetReceiptSignBytes(custody, claim.claim), handover.Receipt) {
+	if claim.isSignedByMember(GetReceiptSignBytes(custody, claim.claim, handover.StorageHeight), handover.Receipt) {
 		verified.Stored = true
-		verified.Receipt = handover.Receipt
+		verified.Receipt, verified.StorageHeight = handover.Receipt, handover.StorageHeight
 	}
 	if claim.isSignedByMember(GetUncontestedSignBytes(custody, handover), handover.UncontestedReceipt) {
 		verified.Uncontested = true
@@ -80,8 +81,8 @@ func VerifyRetirementRequest(custody Custody, request *protocol.Retire) (*Retire
 			verified.Earlier = append(verified.Earlier, earlier)
 		}
 	}
-	if claim.isSignedByMember(GetReceiptSignBytes(custody, request.Claim), request.Receipt) {
-		verified.Receipt = request.Receipt
+	if claim.isSignedByMember(GetReceiptSignBytes(custody, request.Claim, request.StorageHeight), request.Receipt) {
+		verified.Receipt, verified.StorageHeight = request.Receipt, request.StorageHeight
 	}
 	return &RetirementRequest{verified}, nil
 }
@@ -99,10 +100,14 @@ func GetRetirementSignBytes(custody Custody, claim *chain.Claim, retirement prot
 		claim.SignBytes(custody.ChainID, custody.GenesisHash))
 }
 
-// GetReceiptSignBytes returns what a target replica signs with its own key once VerifyStorage has accepted claim.
-func GetReceiptSignBytes(custody Custody, claim *chain.Claim) []byte {
-	return append(chain.NewSigningDomain("receipt/1", custody.ChainID),
-		claim.SignBytes(custody.ChainID, custody.GenesisHash)...)
+// GetReceiptSignBytes returns what a target replica signs with its own key once VerifyStorage has accepted claim
+// at storageHeight. That is zero for the receipt of an earlier release.
+func GetReceiptSignBytes(custody Custody, claim *chain.Claim, storageHeight int64) []byte {
+	prefix := chain.NewSigningDomain("receipt/1", custody.ChainID)
+	if storageHeight != 0 {
+		prefix = binary.AppendVarint(chain.NewSigningDomain("receipt/2", custody.ChainID), storageHeight)
+	}
+	return append(prefix, claim.SignBytes(custody.ChainID, custody.GenesisHash)...)
 }
 
 // GetUncontestedSignBytes returns what a target replica signs once a Storage shows handover to be uncontested.

@@ -109,7 +109,7 @@ func TestRetirementRequestKeepsOnlyValidReceiptAndRetirements(t *testing.T) {
 	claim := c.newMigrationClaim()
 	retirement := c.retire(claim, 0)
 	verifyReceipt := func(signer, signingKey chain.PublicKey) *chain.ClaimSignature {
-		signature := c.sign(signingKey, proof.GetReceiptSignBytes(c.getCustody(), claim))
+		signature := c.sign(signingKey, proof.GetReceiptSignBytes(c.getCustody(), claim, 0))
 		verified, err := proof.VerifyRetirementRequest(c.getCustody(), &protocol.Retire{
 			Claim: claim, Earlier: []protocol.Retirement{{Index: 1}, retirement},
 			Receipt: &chain.ClaimSignature{Signer: signer, Signature: signature},
@@ -122,6 +122,25 @@ func TestRetirementRequestKeepsOnlyValidReceiptAndRetirements(t *testing.T) {
 	require.NotNil(t, verifyReceipt(target, target))
 	require.Nil(t, verifyReceipt(target, stranger))
 	require.Nil(t, verifyReceipt(stranger, stranger))
+}
+
+func TestReceiptAuthenticatesItsHeight(t *testing.T) {
+	c := newChainOfFour(t)
+	claim, custody := c.newMigrationClaim(), c.getCustody()
+	signer := claim.Members[0].ReplicaKey
+	for signedHeight, signBytes := range map[int64][]byte{
+		0: slices.Concat(chain.NewSigningDomain("receipt/1", custody.ChainID),
+			claim.SignBytes(custody.ChainID, custody.GenesisHash)),
+		3: proof.GetReceiptSignBytes(custody, claim, 3),
+	} {
+		receipt := &chain.ClaimSignature{Signer: signer, Signature: c.sign(signer, signBytes)}
+		for statedHeight := range int64(5) {
+			verified, err := proof.VerifyRetirementRequest(custody,
+				&protocol.Retire{Claim: claim, Receipt: receipt, StorageHeight: statedHeight})
+			require.NoError(t, err)
+			require.Equal(t, statedHeight == signedHeight, verified.Get().Receipt != nil)
+		}
+	}
 }
 
 func TestVerifyStorage(t *testing.T) {

@@ -101,8 +101,9 @@ type Retire struct {
 	Claim *chain.Claim `json:"claim,omitempty"`
 	// Earlier has the retirements so far.
 	Earlier []Retirement `json:"earlier,omitempty"`
-	// Receipt repeats Handover.Receipt.
-	Receipt *chain.ClaimSignature `json:"receipt,omitempty"`
+	// Receipt and StorageHeight repeat those of the Handover.
+	Receipt       *chain.ClaimSignature `json:"receipt,omitempty"`
+	StorageHeight int64                 `json:"storage_height,omitempty"`
 }
 
 // Retirement is a source replica's final state of a key that migrates during a halt.
@@ -123,7 +124,7 @@ type Retirement struct {
 	Certificates []Certificate `json:"certificates,omitempty"`
 	// HasOwnClaim is unused. The signature of a retirement from log version 2 may cover it.
 	HasOwnClaim bool `json:"has_own_claim,omitempty"`
-	// Height is the halted height as the replica knew it.
+	// Height is the halted height as the replica knew it, or that of a receipt if that is lower.
 	Height      int64 `json:"height"`
 	AfterStored bool  `json:"after_stored,omitempty"`
 	// Signature is by the replica key that the claim in force lists at Index.
@@ -162,7 +163,7 @@ type Handover struct {
 	Receipt *chain.ClaimSignature `json:"receipt,omitempty"`
 	// UncontestedReceipt says the same of Uncontested, which attesters may be unable to show a second time.
 	UncontestedReceipt *chain.ClaimSignature `json:"uncontested_receipt,omitempty"`
-	// StorageHeight is that of the proof from which this replica has set Stored, or zero if it did so from a Receipt.
+	// StorageHeight is that of the first proof of Stored, and is signed by Receipt. It is zero in released logs.
 	StorageHeight int64 `json:"storage_height,omitempty"`
 	// RenewedHeight is the highest to which this replica has extended GetLastCoveredHeight, or zero.
 	RenewedHeight int64 `json:"renewed_height,omitempty"`
@@ -175,7 +176,6 @@ func (h *Handover) GetRetiredHeight() int64 {
 
 // GetLastCoveredHeight returns the height up to which the source of an active handover can get no halt proof.
 func (h *Handover) GetLastCoveredHeight() int64 {
-	// A restored source retires again at its current height, which may be far above that of the storage.
 	retiredHeight := h.GetRetiredHeight()
 	return max(h.RenewedHeight, min(retiredHeight, cmp.Or(h.StorageHeight, retiredHeight)))
 }

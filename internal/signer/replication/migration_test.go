@@ -41,6 +41,9 @@ func (f *migrationFixture) retireReplicas(receipt *chain.ClaimSignature, indexes
 	var retirements []protocol.Retirement
 	for range 2 {
 		command := protocol.Command{Retire: &protocol.Retire{Claim: f.claim, Earlier: retirements, Receipt: receipt}}
+		if handover := f.getHandover(); handover != nil {
+			command.Retire.StorageHeight = handover.StorageHeight
+		}
 		retirements = nil
 		for _, index := range indexes {
 			require.Empty(f.t, relayCommand(f.source.Replicas[index], command))

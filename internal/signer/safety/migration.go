@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -152,6 +153,8 @@ func (e RetirementRequested) apply(k *KeyState) error {
 		retirement.State = protocol.StateRestored
 	}
 	retirement.AfterStored = retirement.AfterStored || request.Receipt != nil
+	// After a restore the replica retires at its current height, whose validators may not have stored the claim.
+	retirement.Height = min(retirement.Height, cmp.Or(request.StorageHeight, retirement.Height))
 	if len(request.Earlier) > 0 {
 		retirement.Seen = nil
 	}
@@ -269,7 +272,7 @@ func (e StorageProven) apply(k *KeyState) error {
 	}
 	handover := new(*k.migration.Handover)
 	handover.Uncontested = e.Storage.IsUncontested(handover.GetRetiredHeight())
-	// A receipt names no height, so the source may have confirmed against the first.
+	// The source may have confirmed against the first receipt.
 	if !handover.Stored {
 		handover.StorageHeight = e.Storage.GetHeight()
 	}
@@ -277,7 +280,7 @@ func (e StorageProven) apply(k *KeyState) error {
 	if handover.Uncontested {
 		handover.UncontestedReceipt = new(signReceipt(proof.GetUncontestedSignBytes(k.GetCustody(), handover)))
 	}
-	handover.Receipt = new(signReceipt(proof.GetReceiptSignBytes(k.GetCustody(), handover.Claim)))
+	handover.Receipt = new(signReceipt(proof.GetReceiptSignBytes(k.GetCustody(), handover.Claim, handover.StorageHeight)))
 	k.storeHandover(handover)
 	return nil
 }

@@ -101,3 +101,35 @@ func TestTargetDoesNotSignBesideSourceIfStakeMovesBeforeStorage(t *testing.T) {
 	network.commitPowerChange(absent, 100)
 	requireOnlySourceSigns(t, first, network.addNode(target))
 }
+
+// The wiped target knows only the retirements, which a restored source has repeated long after the storage.
+func TestWipedTargetDoesNotSignBesideSourceAfterLateConfirmation(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	source, backup, absent := first.cluster, first.backUpSigner(), network.nodes[3]
+	absent.stop()
+	first.restartWithSigner("")
+	network.runUntilReady(first)
+	target := network.addTarget("target", 1, first)
+	emptyTarget := target.Replicas[0].Disk
+	network.runMigrationUntilHandover(source, target)
+	second := network.addNode(target, target.Replicas...)
+	network.runUntil(func() bool { return second.getStatus().Migration.Handover.GetPhase() == protocol.HandoverStored })
+	first.stop()
+	second.stop()
+	network.run(10 * time.Second)
+	absent.start()
+	network.commitPowerChange(absent, 100)
+
+	first.restartWithSigner("", backup...)
+	network.runUntilReady(first)
+	isActive := func() bool {
+		network.runMigrationStep(source, target, allOrders)
+		return second.getStatus().Migration.Handover.IsActive()
+	}
+	network.runUntil(isActive)
+	target.Restart(0, emptyTarget, "")
+	network.runUntil(isActive)
+	first.restartWithSigner("", backup...)
+	network.runUntilReady(first)
+	requireOnlySourceSigns(t, first, second)
+}
