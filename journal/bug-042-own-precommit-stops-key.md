@@ -11,3 +11,6 @@ that it reads itself, under its own lease.
 
 **Tests.** `signer/lease` `TestOwnPrecommitsFromBeforeRestartDoNotStopTheKey`,
 `TestPartitionedReplicaDoesNotStopItsSuccessors`.
+
+The reproduction allowed 38 blocks for the claim. Since the [election](bug-034-two-copies-claim.md) the key needs about 70, so a copy
+allows 92. It still fails on 2c8fdea.

@@ -18,3 +18,5 @@ application's codes as its own.
 for a final failure; they now use an overdraft or expect the error.
 
 **Cost.** One signature check for each `tx_status` with `tx`. `tx_search` and subscriptions omit results with codes 1 to 3.
+
+The two reproductions with a relaunch needed `signer confirm-launch`.

@@ -11,3 +11,5 @@ could never be spent.
 
 **Test:** `TestExportKeepsEveryHolding`, which had asserted the new address, and
 `TestLaunchRotationAndRelaunchByTheManual` on real processes.
+
+The reproduction needed `signer confirm-launch` for its relaunch.

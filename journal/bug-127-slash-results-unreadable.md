@@ -10,5 +10,5 @@ could not pass that height.
 **Fix:** `block_results` takes a `page`. Without one, results that do not fit get an error that names the pages.
 Dropping the events would have broken audits, and not helped blocks that exist.
 
-**Test:** `TestResultsOfALargeSlashArePaged`. The original script, which cannot know the parameter, passes once it
-requests the pages.
+**Test:** `TestResultsOfALargeSlashArePaged`. A copy of the reproduction pins only its final genesis file, requests the pages,
+and finds all 220,000 slash events, which rules version 3 spreads over five blocks.
