@@ -10,4 +10,4 @@
 
 **Test:** `TestNodeWithKeyStoresEachRepairOnce`.
 
-**Cost:** The limit of 1 MiB/s now applies.
+**Cost:** The limit of 1 MiB/s now applies, except while the application waits for blocks.

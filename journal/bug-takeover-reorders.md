@@ -13,5 +13,8 @@ A submission first completes the takeover of the node's own transactions.
 **Test:** `TestTakeoverKeepsTheOrderOfTheOrigin`, `TestTakeoverWaitsForALostPredecessorUntilTheTimeout`,
 `TestSavedTransactionsPrecedeNewSubmissions`.
 
+**Open:** After a crash the origin no longer knows what its holder has, so a new transaction can pass those
+(`test/known/order_after_crash.py`). Knowing it would take a disk write for each submission, or a question to every former peer.
+
 **Cost:** If the predecessor is lost, its successors wait for up to 60 blocks. A holder cannot tell that from a predecessor that waits
 longer at another node, and then passes it.

@@ -205,7 +205,8 @@ func (s *Syncer) repairHeights(
 		s.config.Logger.Info("repaired blocks",
 			"first_height", firstHeight, "last_height", lastHeight, "peer", peer)
 		for _, entry := range entries {
-			if s.hasKey() && err == nil {
+			// During a mismatch the node cannot vote, and may need these blocks first.
+			if s.hasKey() && err == nil && s.config.Executor.GetMismatch() == nil {
 				err = sleep(ctx, time.Duration(len(entry.Encoded))*time.Second/repairBytesPerSecond)
 			}
 		}

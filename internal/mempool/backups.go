@@ -163,7 +163,7 @@ func (m *Mempool) removeReleased(from p2p.ID, transactions [][]byte) {
 	for _, transaction := range transactions {
 		if held := m.backups.findBackup(m.backups.origins[from], transaction); held != nil {
 			m.backups.removeBackup(held)
-			m.resolved.Add(computeShortHash(transaction), true)
+			m.markFinal(transaction)
 		}
 	}
 }

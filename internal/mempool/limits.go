@@ -55,9 +55,14 @@ type congestion struct {
 	// committedSequence. Only a later transaction can show that, so acceptsProbe admits one while none commits.
 	committedSequence uint64
 	acceptsProbe      bool
+	// emptyBlockCount is the number of consecutive blocks without a transaction.
+	emptyBlockCount int
 }
 
 func (c *congestion) recordBlock(blockBytes, localBytes, maxBlockBytes int) {
+	if c.emptyBlockCount++; blockBytes > 0 {
+		c.emptyBlockCount = 0
+	}
 	c.fullBlocks <<= 1
 	if mayBeFull(blockBytes, maxBlockBytes) {
 		c.fullBlocks |= 1
@@ -106,7 +111,8 @@ func (m *Mempool) estimateCongestion(localBytes int) {
 	m.refusedPriority = math.Inf(-1)
 	m.acceptsProbe = localBytes == 0 && m.lastLocal != nil && m.height-m.lastLocal.addedHeight > overdueBlocks
 	remainingBytes, isOverdue := maxBacklogBlocks*m.drainBytes, false
-	if float64(m.local.bytes) <= remainingBytes {
+	isOmitted := m.checker == nil && m.emptyBlockCount >= targetProposerCount
+	if isOmitted || float64(m.local.bytes) <= remainingBytes {
 		return
 	}
 	for ranked := range m.rankExecutable() {

@@ -117,6 +117,15 @@ func (m *Mempool) releaseSuccessors(checked []byte, isRefused bool) {
 	}
 }
 
+// markFinal takes transactions that are committed, or that their origin has dropped.
+func (m *Mempool) markFinal(transactions ...[]byte) {
+	if m.checker == nil {
+		for _, transaction := range transactions {
+			m.resolved.Add(computeShortHash(transaction), true)
+		}
+	}
+}
+
 // advanceOrdering follows a block or a skip, after which the origins repeat what was deferred.
 func (m *Mempool) advanceOrdering(committed [][]byte, isSkip bool) {
 	if m.checker != nil {
@@ -127,9 +136,7 @@ func (m *Mempool) advanceOrdering(committed [][]byte, isSkip bool) {
 	if isSkip {
 		m.resolved.Purge()
 	}
-	for _, transaction := range committed {
-		m.resolved.Add(computeShortHash(transaction), true)
-	}
+	m.markFinal(committed...)
 	// A repetition of a pending transaction is not checked again, so the commits must not evict it.
 	for _, pending := range m.entries {
 		if !pending.isRemoved {

@@ -94,6 +94,14 @@ func TestTakeoverWaitsForALostPredecessorUntilTheTimeout(t *testing.T) {
 	require.Equal(t, toBytes("c", "d"), holder.List(10))
 }
 
+func TestTakeoverFindsAPredecessorInSkippedBlocks(t *testing.T) {
+	holder := restartIdleMempool(t, newHolder(t, "b"))
+	holder.options.Blocks.(*testBlocks).addBlock(1, "a")
+	holder.SkipTo(newState(1))
+	holder.adoptOrphans(t.Context())
+	require.Equal(t, toBytes("b"), holder.List(10))
+}
+
 func TestSavedTransactionsPrecedeNewSubmissions(t *testing.T) {
 	origin := newHolder(t, "b")
 	origin.admitTransactions(t.Context(), toBytes("a", "b", "c"), sourceClient, 0)
@@ -115,7 +123,10 @@ func TestOmittedTransactionsAreNoCongestion(t *testing.T) {
 	origin.Update(newState(10), nil)
 	require.NoError(t, submitText("probe"))
 	require.ErrorIs(t, submitText("second"), ErrCongested)
-	origin.Update(newState(11), toBytes("probe"))
+	origin.Update(newState(11), nil)
 	require.NoError(t, submitText("second"))
+	origin.Update(newState(12), toBytes("of another node"))
+	require.ErrorIs(t, submitText("third"), ErrCongested)
+	origin.Update(newState(13), toBytes("probe"))
 	require.NoError(t, submitText("third"))
 }

@@ -173,6 +173,7 @@ func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skip
 		}
 		m.mutex.Lock()
 		m.backups.removeCommitted(block.Transactions, m.isStillValid)
+		m.markFinal(block.Transactions...)
 		m.mutex.Unlock()
 	}
 	for _, candidate := range orphans {
@@ -189,6 +190,7 @@ func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skip
 			candidate.held.checkedHeight = max(candidate.held.checkedHeight, skippedHeight)
 		} else if errors.Is(err, ErrCommitted) {
 			m.backups.removeBackup(candidate.held)
+			m.markFinal(candidate.transaction)
 			m.recentDrops.Remove(hashTransaction(candidate.transaction))
 		}
 		m.mutex.Unlock()

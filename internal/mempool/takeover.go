@@ -44,8 +44,6 @@ func (m *Mempool) listDueOrphans() (due []orphan, height, skippedHeight int64) {
 	if m.checker != nil {
 		// The newest go first. If two compete for a nonce or a balance, their origin has dropped the older one.
 		slices.SortFunc(due, func(first, second orphan) int { return cmp.Compare(second.held.sequence, first.held.sequence) })
-	} else if len(due) > 0 {
-		due = m.orderOrphans(due)
 	}
 	if len(due) == 0 {
 		m.hasOwnOrphans.Store(false)
@@ -73,6 +71,11 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 	m.checkSkippedBlocks(ctx, due, skippedHeight)
 
 	due, height, skippedHeight := m.listDueOrphans()
+	if m.checker == nil {
+		m.mutex.Lock()
+		due = m.orderOrphans(due)
+		m.mutex.Unlock()
+	}
 	isChecked := func(candidate orphan) bool { return m.checker != nil || candidate.checkedHeight >= skippedHeight }
 	var transactions, unchecked [][]byte
 	checkedHeight := skippedHeight

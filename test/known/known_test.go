@@ -53,6 +53,8 @@ var expectedFailures = map[string]expectedFailure{
 	"single_holder_events.py":           {symptom: `the repaired block has the event 'forged'`},
 	"isolated_empty_nodes.py":           {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"replay_before_snapshot.py":         {symptom: `the node waits: .*OfferSnapshot returned REJECT`},
+	"order_after_crash.py":              {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
+	"omitted_backlog.py":                {symptom: `\d+ of 20 valid transactions were refused`, isRace: true},
 	"hung_proposers.py":                 {symptom: `a block took \d+ s`, isRace: true},
 	"stock_expired_lease.py":            {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_three_holders.py":            {symptom: `no block \d+ after the third replica's return`, isRace: true},

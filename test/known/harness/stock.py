@@ -177,12 +177,15 @@ def encode_varint(value):
     return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
 
 
-def decode_protobuf(data):
-    stream, fields = io.BytesIO(data), {}
+def iterate_fields(data):
+    stream = io.BytesIO(data)
     while stream.tell() < len(data):
         tag, value = read_varint(stream), read_varint(stream)
-        fields[tag >> 3] = stream.read(value) if tag & 7 == 2 else value
-    return fields
+        yield tag >> 3, stream.read(value) if tag & 7 == 2 else value
+
+
+def decode_protobuf(data):
+    return dict(iterate_fields(data))
 
 
 def decode_vote(message, field_number):
