@@ -205,13 +205,18 @@ func TestNodeWithKeyStoresEachRepairOnce(t *testing.T) {
 
 func TestRestoreSnapshotBelowTheOwnBase(t *testing.T) {
 	t.Parallel()
-	c := newDamagedCopy(t, 4)
+	c := newDamagedCopy(t, 0)
+	c.options.RetainBlocks = 4
+	node := c.network.StartNode(t, c.options)
+	require.NoError(t, node.Store.Prune(33))
+	require.NoError(t, node.Close())
 	peer := c.network.StartNode(t, executiontest.Options{CheckpointInterval: 20})
+	peer.WaitForCheckpoint(t)
 	t.Run("sync the peer", func(t *testing.T) { syncNode(t, peer, c.source) })
 	peer.WaitForCheckpoint(t)
 	c.removePath("data/app")
-	node := c.network.StartNode(t, c.options)
-	require.Greater(t, node.Store.Base(), int64(21))
+	node = c.network.StartNode(t, c.options)
+	require.EqualValues(t, 33, node.Store.Base())
 	t.Run("restore", func(t *testing.T) { syncNode(t, node, peer) })
 	require.NoError(t, node.Close())
 	node = c.network.StartNode(t, c.options)
