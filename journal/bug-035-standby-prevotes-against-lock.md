@@ -13,7 +13,7 @@ asked. After a cold start or a migration only the polka counts.
 `TestMockChain`: `StandbyDoesNotPrevoteAgainstLock`, `LaterPolkaEndsLockAfterMigration`.
 
 **Cost.** A node gets a prevote that it has not asked for only through its peer port, after 2 s. A chain that needs the key
-waits until the locked block is proposed again. A node whose log is wiped within the height is still trusted, as with a key file.
+waits until the locked block is proposed again. [A later fix](bug-wiped-stock-node-ignores-lock.md) ties the exemption to one connection.
 
 | Option | Result |
 |---|---|

@@ -10,5 +10,4 @@
 
 **Cost:** A legitimate recorded prevote that no replica knows as issued is also withheld behind a later lock.
 
-**Open:** A node keeps its exemption after it has lost its data (`test/known/stock_wiped_node.py`). Replicas merge exemptions by
-their maximum, so ending one needs a revocation in the lease message.
+The same check found [a node that stayed exempt without its data](bug-wiped-stock-node-ignores-lock.md).

@@ -17,9 +17,12 @@ A key holder now logs its own vote as issued before the release, unless both pee
 surviving replica has released is repeated (`TestThreeKeyHoldersRepeatWinnerAfterLogLoss`).
 
 The model then found another double signature: after the third had closed the tie, a restore of one rival left the other unopposed.
-Such a slot now stays closed (`LOST_LOG_IS_UNUSED`, `TestRestoredLogHidesNoTie`).
+Such a slot now stays closed (`LOST_LOG_IS_UNUSED`, `TestRestoredLogHidesNoTie`, `TestSuccessiveLogLossesHideNoTie`).
 
 **Open:** an undecided tie closes the slot if the third restarts, even with its log (`test/known/stock_three_holders.py`).
+A restarted replica cannot tell its own log from one that was rolled back after it had released either vote, and a peer proof must survive
+that. A witness can decide, because it releases nothing. Giving the third key holder that property means that it waits until the vote's owner has
+logged it as issued, which is a new message and a second round trip. Logs from before such a change would still be undecidable.
 
 **Test:** `TestThreeKeyHoldersSignNoLoserAfterLogLoss`, `TestTieOfThreeKeyHoldersNeedsRefutedRival`,
 `TestExportOfThreeKeyHoldersCarriesNoUndecidedVote`.

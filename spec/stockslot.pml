@@ -55,12 +55,19 @@ byte plans;
 byte best;
 bool is_stalled, is_released_by_survivor;
 
+/* A closed slot may stand for a tie with a higher ballot. */
+#ifdef REPLICATED_VOTE_OPENS_SLOT
+#define may_be_outranked (get_ballot(best) % 2 == 0)
+#else
+#define may_be_outranked (get_ballot(best) != ISSUED)
+#endif
+
 inline choose_vote(absent) {
 #define FIRST memory[(absent == 0 -> 1 : 0)]
 #define SECOND memory[(absent == 2 -> 1 : 2)]
 	best = (get_ballot(SECOND) > get_ballot(FIRST) -> SECOND : FIRST);
 	if
-	:: get_ballot(best) != ISSUED && (HAS_WITNESS || get_ballot(best) % 2 == 0) &&
+	:: may_be_outranked &&
 			(get_vote(FIRST) == CLOSED || get_vote(SECOND) == CLOSED ||
 			FIRST != SECOND && get_ballot(FIRST) == get_ballot(SECOND) && !(HAS_WITNESS && absent == 2)) ->
 		best = CLOSED;
@@ -85,8 +92,8 @@ inline choose_vote_of_all_logs() {
 	best = (get_ballot(memory[1]) > get_ballot(memory[0]) -> memory[1] : memory[0]);
 	best = (get_ballot(memory[2]) > get_ballot(best) -> memory[2] : best);
 	if
-	:: get_ballot(best) == 0 && COUNT_LOGS(is_unknown) > 0 || get_ballot(best) % 2 == 0 &&
-			(COUNT_LOGS(hides_vote) > 1 || COUNT_LOGS(is_rival) > 0 && COUNT_LOGS(is_unused) == 0) ->
+	:: get_ballot(best) == 0 && COUNT_LOGS(is_unknown) > 0 || may_be_outranked && COUNT_LOGS(hides_vote) > 1 ||
+			get_ballot(best) % 2 == 0 && COUNT_LOGS(is_rival) > 0 && COUNT_LOGS(is_unused) == 0 ->
 		best = CLOSED;
 		is_stalled = is_released_by_survivor
 	:: else
@@ -108,7 +115,7 @@ inline accept_vote(ballot, vote) {
 #ifdef RELEASE_BEFORE_ISSUE_IS_LOGGED
 #define is_issue_logged true
 #elif defined(THREE_HOLDERS) && !defined(FIRST_HOLDER_SUFFICES)
-#define is_issue_logged (acknowledged[NEXT] == OWN_VOTE && acknowledged[THIRD] == OWN_VOTE || get_ballot(disk[self]) % 2 == 1)
+#define is_issue_logged (acknowledged[NEXT] == OWN_VOTE && acknowledged[THIRD] == OWN_VOTE || get_ballot(disk[self]) == ISSUED)
 #else
 #define is_issue_logged (acknowledged[0] == OWN_VOTE || get_ballot(disk[self]) % 2 == 1)
 #endif
@@ -157,7 +164,8 @@ inline adopt_winner(sender) {
 /* In a d_step, the first option that is enabled applies. */
 inline join_epoch() {
 	choose_vote(self);
-	best = (memory[self] == CLOSED && get_ballot(best) % 2 == 0 && COUNT_LOGS(hides_vote) > 1 -> CLOSED : best);
+	best = (memory[self] == CLOSED && (HAS_WITNESS -> get_ballot(best) % 2 == 0 : may_be_outranked) &&
+		COUNT_LOGS(hides_vote) > 1 -> CLOSED : best);
 #ifndef PEERS_OVERRULE_OWN_LOG
 	if
 	:: best == CLOSED && get_ballot(memory[self]) <= OWN_BALLOT

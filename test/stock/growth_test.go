@@ -27,7 +27,7 @@ func TestGrowthNeedsChainThatCommitsWithoutTheKey(t *testing.T) {
 	require.Equal(t, 1, n.followChain(1))
 	script := fmt.Sprintf("haltsafe signer grow --home single/admin --replica b=%s:26601 --witness w=%[1]s:26602",
 		n.GetHost(0))
-	n.Run(script + " --prepare single")
+	n.Run("cp -a single/a before-growth; " + script + " --prepare single")
 	n.startReplicasOf("single", "b", "w")
 	requireRefusal := func(expected string) {
 		shell.WaitUntil(t, "the growth is refused", func() bool {
@@ -51,4 +51,15 @@ func TestGrowthNeedsChainThatCommitsWithoutTheKey(t *testing.T) {
 		_, err := n.Try(script)
 		return err == nil
 	})
+
+	for _, name := range replicaNames {
+		n.killReplica["single/"+name]()
+	}
+	n.Run("rm -r single/a; mv before-growth single/a")
+	n.startReplicasOf("single", "a")
+	n.node.waitForSigner()
+	// No file can replace a directory, so a stays a majority by itself.
+	n.Run("rm single/a/config/registry.json; mkdir single/a/config/registry.json")
+	n.startReplicasOf("single", "b", "w")
+	require.ErrorContains(t, n.resumeKeys("single"), "replica a runs in a cluster of 1, expected 3")
 }

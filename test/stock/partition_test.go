@@ -32,7 +32,7 @@ func (w pausableWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-func forwardConnections(listener net.Listener, address string, mutex *sync.RWMutex) {
+func forwardConnections(listener net.Listener, address string, mutex, inboundMutex *sync.RWMutex) {
 	for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
 		server, err := net.Dial("tcp", address)
 		if err != nil {
@@ -41,7 +41,11 @@ func forwardConnections(listener net.Listener, address string, mutex *sync.RWMut
 		}
 		for source, destination := range map[net.Conn]net.Conn{client: server, server: client} {
 			go func() {
-				_, _ = io.Copy(pausableWriter{destination, mutex}, source)
+				writer := pausableWriter{destination, mutex}
+				if destination == server {
+					writer.Writer = pausableWriter{server, inboundMutex}
+				}
+				_, _ = io.Copy(writer, source)
 				_ = destination.Close()
 			}()
 		}
@@ -52,7 +56,8 @@ func forwardConnections(listener net.Listener, address string, mutex *sync.RWMut
 type proxiedNetwork struct {
 	*mockNetwork
 	listeners [3]net.Listener
-	mutexes   [3]sync.RWMutex
+	// mutexes pause both directions of a proxy, and inboundMutexes only that to its replica.
+	mutexes, inboundMutexes [3]sync.RWMutex
 }
 
 func (n *proxiedNetwork) getAddress(port int) string { return fmt.Sprint(n.GetHost(0), ":", port) }
@@ -61,7 +66,7 @@ func (n *proxiedNetwork) startProxy(index int) {
 	listener, err := net.Listen("tcp", n.getAddress(26680+index))
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { _ = listener.Close() })
-	go forwardConnections(listener, n.getAddress(26600+index), &n.mutexes[index])
+	go forwardConnections(listener, n.getAddress(26600+index), &n.mutexes[index], &n.inboundMutexes[index])
 	n.listeners[index] = listener
 }
 

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
-// loseDecidingLog runs w as a third key holder. It wins a split precommit against b through a, which then loses its
-// log. The key is resumed. loseDecidingLog returns the node of b.
-func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
+// startThreeKeyHolders runs w as a third key holder with the network's node, and returns the node of b.
+func startThreeKeyHolders(t *testing.T) (*proxiedNetwork, *probe) {
 	stopped := newStoppedNetwork(t)
 	stopped.Run(fmt.Sprintf("rm -r cluster; haltsafe signer init --dir cluster --name cluster "+
 		"--replica a=%[1]s:26680 --replica b=%[1]s:26681 --replica w=%[1]s:26682", stopped.GetHost(0)))
@@ -23,8 +23,13 @@ func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
 	n.node = n.attachProbe("cluster", "w", "--rpc "+n.rpcURL)
 	n.waitForRegistry(`"height": 13`)
 	require.Equal(t, 3, n.followChain(3))
-	standby := n.attachProbe("cluster", "b", "--rpc "+n.rpcURL)
+	return n, n.attachProbe("cluster", "b", "--rpc "+n.rpcURL)
+}
 
+// loseDecidingLog lets w win a split precommit against b through a, which then loses its log. The key is resumed.
+// loseDecidingLog returns the node of b.
+func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
+	n, standby := startThreeKeyHolders(t)
 	// From now on, all of b's connections pass through its own proxy.
 	require.NoError(t, n.listeners[0].Close())
 	require.NoError(t, n.listeners[2].Close())
@@ -84,4 +89,47 @@ func requireWinningPrecommit(t *testing.T, node *probe) {
 	node.waitForSigner()
 	require.NotNil(t, node.requestVote(cmtproto.PrecommitType, 5, 0, blockX), "the winner is not repeated")
 	require.NotNil(t, node.requestVote(cmtproto.PrevoteType, 5, 1, blockX))
+}
+
+// TestSuccessiveLogLossesHideNoTie lets a sign the precommit of w, which does not learn that it has won against b. Then
+// a and w each lose their log, with a resume in between.
+func TestSuccessiveLogLossesHideNoTie(t *testing.T) {
+	t.Parallel()
+	n, loser := startThreeKeyHolders(t)
+	acceptor := n.attachProbe("cluster", "a", "")
+	n.Run("for r in a w; do haltsafe signer backup --home cluster/$r --output $r.zip; done")
+	// From now on, a reaches each peer only through that peer's proxy.
+	require.NoError(t, n.listeners[0].Close())
+	n.killReplicas("a")
+	n.startProxiedReplica(0)
+	acceptor.waitForSigner()
+	for _, node := range []*probe{loser, n.node, acceptor} {
+		shell.WaitUntil(t, "each replica has the prevote", func() bool {
+			return node.requestVote(cmtproto.PrevoteType, 5, 0, blockX) != nil
+		})
+	}
+	n.mutexes[1].Lock()
+	n.inboundMutexes[2].Lock()
+	signatures := make(chan []byte, 2)
+	go func() { signatures <- requestNilPrecommit(loser) }()
+	go func() { signatures <- n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX).GetSignature() }()
+	// A passive node's request for nil waits for 3 s, unless its replica gets another vote.
+	require.Nil(t, requestNilPrecommit(acceptor))
+	require.NotNil(t, acceptor.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
+	n.killReplicas(replicaNames...)
+	n.mutexes[1].Unlock()
+	n.inboundMutexes[2].Unlock()
+	for index := range 2 {
+		require.Nil(t, <-signatures)
+		require.NoError(t, n.listeners[index+1].Close())
+	}
+
+	for _, name := range []string{"a", "w"} {
+		n.restartCluster("[ $r != " + name + " ] || { rm -r cluster/$r; haltsafe signer restore $r.zip --home cluster/$r; }")
+		n.resumeAtHeight("cluster")
+		loser.waitForSigner()
+		require.Nil(t, requestNilPrecommit(loser), "the slot has a second signature after the restore of %s", name)
+	}
+	loser.waitForSigner()
+	require.NotNil(t, loser.requestVote(cmtproto.PrevoteType, 5, 1, blockX))
 }

@@ -146,10 +146,16 @@ func (l LogSummary) hasVoteAt(slot chain.Position) bool {
 	return slices.ContainsFunc(l.Votes[:], func(vote Vote) bool { return vote.Position == slot })
 }
 
-// MayHideRival reports whether a restored log may have lost a vote that was tied with vote. That matters once a third
+// mayLoseToTie reports whether the winner of a tie may outrank vote. Without a witness, that includes a replicated
+// vote: the logs may have lost both votes of a later epoch's tie.
+func (l Logs) mayLoseToTie(vote Vote) bool {
+	return !vote.Ballot.IsReplicated() || l.HasOnlyKeyHolders && vote.Ballot != BallotIssued
+}
+
+// MayHideRival reports whether a restored log may have lost a tied vote that outranks vote. That matters once a third
 // key holder has closed the slot because of the tie.
 func (l Logs) MayHideRival(vote Vote) bool {
-	return !vote.Ballot.IsReplicated() && slices.ContainsFunc(l.Summaries, func(log LogSummary) bool {
+	return l.mayLoseToTie(vote) && slices.ContainsFunc(l.Summaries, func(log LogSummary) bool {
 		return !log.IsIntact && !slices.Contains(log.Votes[:], vote)
 	})
 }
@@ -172,8 +178,8 @@ func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 	isClosed := func(log LogSummary) bool { return log.HighWaterMark.Compare(slot) >= 0 && !log.hasVoteAt(slot) }
 	isUndecided = isUndecided || l.HasOnlyKeyHolders && l.MayHideRival(best) && slices.ContainsFunc(l.Summaries, isClosed)
 	// A peer proof passes on every decided vote. So a log without one has skipped the slot, unless its replica is the
-	// third key holder of a split, in which no vote is replicated.
-	hasOnlySkips := l.isMajority() && best.Ballot > BallotRestored && (best.Ballot.IsReplicated() || l.HasWitness)
+	// third key holder of a split.
+	hasOnlySkips := l.isMajority() && best.Ballot > BallotRestored && (!l.mayLoseToTie(best) || l.HasWitness)
 	return best, best.Ballot == BallotIssued || (isComplete || hasOnlySkips) && !isUndecided
 }
 

@@ -140,3 +140,41 @@ func TestRestoredLogHidesNoTie(t *testing.T) {
 		require.Equal(t, protocol.OutcomeClosed, n.requestSplitSlot(cluster.Replicas[1]), "lateIndex=%d", lateIndex)
 	}
 }
+
+// TestEarlierEpochDoesNotOpenClosedTie leaves, of all votes in the slot, only one of an earlier epoch that two replicas
+// had accepted, but only one had written.
+func TestEarlierEpochDoesNotOpenClosedTie(t *testing.T) {
+	for _, hasPeerProof := range []bool{false, true} {
+		n := newNetwork(t, largePower)
+		cluster := n.startThreeKeyHolders()
+		backups := copyDisks(cluster)
+		n.Isolate(cluster.Replicas[2])
+		cluster.Replicas[0].IsDiskStalled = true
+		n.sendVote(cluster.Replicas[0], splitSlot, otherBlock)
+		n.Settle()
+		n.stopCluster(cluster)
+		n.InFlight, n.IsHeld = nil, nil
+		cluster.Restart(0, nil, "")
+		cluster.Restart(2, nil, "")
+		n.Advance(10 * time.Second)
+		n.showChain(cluster.Replicas[0], 3)
+		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
+		cluster.Restart(1, nil, "")
+		n.Advance(10 * time.Second)
+
+		cluster.Replicas[1].IsDiskStalled = true
+		n.releaseFromAcceptor(cluster)
+		cluster.Restart(0, backups[0], "copied")
+		n.Advance(time.Second)
+		cluster.Restart(1, nil, "")
+		n.Advance(10 * time.Second)
+		if hasPeerProof {
+			cluster.Restart(2, backups[2], "copied")
+			n.Advance(10 * time.Second)
+			n.restartAndResume(cluster, -1, nil)
+		} else {
+			n.restartAndResume(cluster, 2, backups[2])
+		}
+		require.Equal(t, protocol.OutcomeClosed, n.requestSplitSlot(cluster.Replicas[1]), "hasPeerProof=%t", hasPeerProof)
+	}
+}

@@ -184,6 +184,7 @@ func newProcess(config Config) safety.Process {
 		},
 		FormerIdentity: config.FormerIdentity,
 		IsWitness:      config.Witnesses[config.Index], NonceSeed: sha256.Sum256(seed[:]),
+		HasOnlyKeyHolders: config.Witnesses == [protocol.MaxReplicas]bool{},
 	}
 }
 

@@ -127,12 +127,12 @@ func (r *Replica) retryDeferred(key *keyState) {
 	}
 }
 
-// mayLoseTie reports whether a key holder may have logged a rival of entry that lease.Logs.ChooseVote does not rank
-// below it. Only with a witness does the first key holder win a tie.
+// mayLoseTie reports whether a key holder may have logged a rival of entry, or a closed tie, that lease.Logs.ChooseVote
+// does not rank below it. Only with a witness does the first key holder's vote, or a replicated one, always win.
 func (r *Replica) mayLoseTie(entry *safety.Entry) bool {
 	witnesses := r.config.Witnesses[:r.config.Count]
 	if slices.Contains(witnesses, true) {
-		return !entry.IsHeldBy(slices.Index(witnesses, false))
+		return !entry.GetBallot().IsReplicated() && !entry.IsHeldBy(slices.Index(witnesses, false))
 	}
 	return slices.ContainsFunc(r.peers, func(peer *peer) bool { return !entry.IsHeldBy(peer.index) })
 }
@@ -149,8 +149,7 @@ const (
 // its slot. Otherwise it logs that, and the signature is released after the write. See lease.Logs.ChooseVote.
 func (r stockPolicy) prepareRelease(key *keyState, entry *safety.Entry) bool {
 	slot := getSlot(entry)
-	isOwnVote := entry.IsHeldBy(r.config.Index) && !entry.GetBallot().IsReplicated()
-	if !isOwnVote || !r.mayLoseTie(entry) || slot.issueWrite == writeDurable {
+	if !entry.IsHeldBy(r.config.Index) || !r.mayLoseTie(entry) || slot.issueWrite == writeDurable {
 		return true
 	}
 	if slot.issueWrite == writeNotStarted {

@@ -32,6 +32,8 @@ type Process struct {
 	Index, Count int
 	// IsWitness means that no process at Index holds a key.
 	IsWitness bool
+	// HasOnlyKeyHolders means that the cluster has no witness.
+	HasOnlyKeyHolders bool
 	// Member is the entry that a claim needs in order to list this process.
 	Member chain.ClaimMember
 	// FormerIdentity, unless zero, is the one that an earlier release gave this machine. Disk images from that time have

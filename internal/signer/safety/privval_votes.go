@@ -187,6 +187,7 @@ func (k privvalPolicy) completePeerProof(isLogComplete bool, ownMark chain.Posit
 	k.enterEpoch(replies[0].Epoch, replies[0].EpochNumber)
 	logs := lease.Logs{
 		ReplicaCount: k.process.Count, LacksKeyHolder: !k.process.IsWitness, HasWitness: k.process.IsWitness,
+		HasOnlyKeyHolders: k.process.HasOnlyKeyHolders,
 	}
 	for _, reply := range replies {
 		k.latest.raiseEpochMark(reply.EpochMark)
