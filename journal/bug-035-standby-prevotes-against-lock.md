@@ -22,5 +22,4 @@ waits until the locked block is proposed again. [A later fix](bug-wiped-stock-no
 | Keep the nodes' locks only in one replica's memory | The first fix. After a restart the key could never follow a later polka |
 | Store the locking node with the lock | Rejected: after a migration, the same replica name and loopback address are another node |
 
-**Still open.** If the node stops before it has got such a prevote, and the key is then exported, no node has that vote
-(`test/known/stock_export_in_lock.py`). A key file cannot deliver it, and omitting it from the state file would allow a second.
+An export could [strand such a prevote](bug-export-strands-locked-prevote.md).

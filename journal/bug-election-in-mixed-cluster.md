@@ -21,4 +21,6 @@ last 11 commits were known. Each replica, the witness too, now remembers the hei
 
 **Open:** They are only in memory, so the stop remains if both upgraded replicas restart during the partition
 (`test/known/stock_partitioned_upgrade.py`). Waiting for the absent replica would block every election while its site is down.
-A fix must store the heights, or verify the stop's commit.
+A fix must store the heights, which changes the log's format, or verify the stop's commit, which may be pruned. Raising the logged
+`ClearedHeight` at each election vote needs neither, but it would also hide a real precommit of another signer below that height, which the search of
+skipped commits may find later. That trades a false alarm with a named remedy for a missed one, so it was not built.

@@ -17,3 +17,7 @@ A check at acceptance was rejected: a recorded vote does not name its node, so i
 
 **Cost:** A chain that needs a withheld prevote (`test/known/stock_refused_prevote.py`) halts until the key moves to a key file, whose export signs it. That includes a locked
 node's legitimate prevote for nil, if all replicas restart before one has logged it as issued.
+
+**Why that halt stays:** The slot could get the locked block only if the recorded prevote was certainly never released. The logs are the same
+if an exempt node had asked for it, and the restarted peer had acknowledged it and then lost that write. Avoiding the record takes a
+read of a majority's locks before each prevote after round 0, which is a new step of the protocol.

@@ -11,3 +11,7 @@ never signed.
 ended and it names no machine. The registry drops the export once a majority agrees on a tag.
 
 **Test:** `test/stock` `TestMockChain`: `UpgradeKeepsIdleKeyThatHasReturned`, `UpgradeRetiresLogFromBeforeExport`.
+
+**Open:** A key that has never signed is still retired (`test/known/stock_unused_key_upgrade.py`). The log's provenance cannot
+show its return: under 2c8fdea, a replica that is replaced after the export enters an epoch, and then has the same provenance, mark 0, no machine
+and no retirement. That import also leaves the registry unchanged. Keeping such a key would undo the export of one that a key file now uses.

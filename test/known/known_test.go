@@ -60,7 +60,7 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_three_holders.py":            {symptom: `no block \d+ after the third replica's return`, isRace: true},
 	"stock_refused_prevote.py":          {symptom: `the key has no prevote in round 1`, isRace: true},
 	"stock_lost_extension.py":           {symptom: `the other validator lacks the key's precommit`},
-	"stock_export_in_lock.py":           {symptom: `has_resumed=False within 60 s of the move`, isRace: true},
+	"stock_lock_in_upgrade.py":          {symptom: `the key has prevoted against its lock`},
 	"stock_partitioned_upgrade.py":      {symptom: `is_stopped=True without another signer`, isRace: true},
 	"stock_unused_key_upgrade.py":       {symptom: `the upgrade retired the key`},
 	"stock_old_cluster.py":              {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},

@@ -3,6 +3,7 @@
 package stock
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -143,8 +144,30 @@ func restoreBehindNodeWithLastVote(n *network) {
 	keys := n.startTwoValidators(2, 3)
 	n.Run("cp -a cluster backup")
 	n.waitForSignatures("the backup is stale", keys...)
-	n.nodes[1].kill()
+	// Around the first node's precommit, either node may have committed a block that the other lacks.
+	for {
+		status, err := n.nodes[1].client.Status(n.t.Context())
+		require.NoError(n.t, err)
+		n.nodes[1].kill()
+		vote := n.waitForUndecidedVote(n.nodes[0])
+		if vote.Type == cmtproto.PrevoteType && vote.Height == status.SyncInfo.LatestBlockHeight+1 {
+			break
+		}
+		n.startNode(n.nodes[1])
+		n.waitForSignatures("the chain continues", keys...)
+	}
 	n.loseLogsOfLastVote(keys, "rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r")
+}
+
+// waitForUndecidedVote returns the last vote of node, once that is above every running node's last block.
+func (n *network) waitForUndecidedVote(node *node) (last *cmtproto.Vote) {
+	shell.WaitUntil(n.t, "the node has voted at the halted height", func() bool {
+		for _, message := range n.readOwnMessages(node) {
+			last = cmp.Or(message.GetVote().GetVote(), last)
+		}
+		return last.GetHeight() == n.getHeight()+1
+	})
+	return last
 }
 
 // rollBackWithinHalt leaves logs that look intact, and that no commit contradicts.
@@ -163,13 +186,7 @@ func rollBackWithinHalt(n *network) {
 // loseLogsOfLastVote runs restoreScript for each replica r, once the first node has a prevote in its consensus log. The
 // restarted node asks for that vote again before it replays it.
 func (n *network) loseLogsOfLastVote(keys []chain.PublicKey, restoreScript string) {
-	shell.WaitUntil(n.t, "the node has prevoted at the halted height", func() bool {
-		height := n.getHeight() + 1
-		return slices.ContainsFunc(n.readOwnMessages(n.nodes[0]), func(message consensusproto.Message) bool {
-			return message.GetVote().GetVote().GetHeight() == height
-		})
-	})
-	haltedHeight := n.getHeight()
+	haltedHeight := n.waitForUndecidedVote(n.nodes[0]).Height - 1
 	n.killReplicas(replicaNames...)
 	n.nodes[0].kill()
 	n.Run("for r in a b w; do " + restoreScript + "; done")
@@ -177,10 +194,10 @@ func (n *network) loseLogsOfLastVote(keys []chain.PublicKey, restoreScript strin
 	n.startNode(n.nodes[1])
 	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress,
 		"--rpc "+n.nodes[0].getRPCURL()+" --reference-rpc "+n.nodes[1].getRPCURL())
-	// With a precommit of the first node, the second may have committed a block that the first lacks.
-	n.waitForStatus(fmt.Sprintf(`--height (%d|%d)\b`, haltedHeight, haltedHeight+1))
+	n.waitForStatus(fmt.Sprintf(`--height %d\b`, haltedHeight))
 	// The node that has the vote is still stopped.
-	n.t.Log(n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ", n.getHeight())))
+	_, err := n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ", haltedHeight))
+	require.Error(n.t, err)
 	n.startNode(n.nodes[0])
 	n.followStatus("the chain resumes", keys...)
 	n.requireOneSignaturePerSlot()
@@ -217,7 +234,7 @@ func recordVoteForLostBlock(n *network) {
 }
 
 // relayPrecommitOfLostNode has a round that can end only with a precommit whose extension no running node knows.
-func relayPrecommitOfLostNode(n *network) {
+func relayPrecommitOfLostNode(n *network, hasLaterVote bool) {
 	key := n.generateKey("validator")
 	n.writeGenesis([]chain.PublicKey{key, n.getFileKey(n.nodes[1])}, 2, 3)
 	lost := n.attachProbe("cluster", "b", "")
@@ -229,7 +246,9 @@ func relayPrecommitOfLostNode(n *network) {
 		precommit.Extension = make([]byte, extensionSize)
 	}
 	require.NoError(n.t, lost.SignVote(chainID, precommit))
-	require.NotNil(n.t, lost.requestVote(cmtproto.PrevoteType, 1, 1, blockX))
+	if hasLaterVote {
+		require.NotNil(n.t, lost.requestVote(cmtproto.PrevoteType, 1, 1, blockX))
+	}
 	n.Run("mkdir node1/data/cs.wal; touch node1/data/cs.wal/wal")
 	n.startAttachedNode(n.nodes[0])
 	n.startNode(n.nodes[1])

@@ -40,6 +40,7 @@ var exportTests = map[string]func(*mockNetwork){
 	"UpgradeDropsStaleExport":              upgradeWithStaleExport,
 	"UpgradeKeepsIdleKeyThatHasReturned":   upgradeWithReturnedKey,
 	"UpgradeRetiresLogFromBeforeExport":    upgradeWithLogFromBeforeExport,
+	"ExportWaitsForLockedPrevote":          exportAfterSubstitutedPrevote,
 	"ClearedStopStillRefusesExport":        exportAfterClearedStop,
 	"MigrationCarriesTrustedValidators":    migrateBesideOtherNetwork,
 }
@@ -278,4 +279,19 @@ func exportAfterClearedStop(n *mockNetwork) {
 	require.NoError(n.t, n.resumeKeys("cluster"))
 	n.waitForStatus("stays at block 26")
 	n.requireFailure(exportScript+"cluster/admin", "commit 5 has a precommit above its mark")
+}
+
+func exportAfterSubstitutedPrevote(n *mockNetwork) {
+	n.generateKey("validator")
+	require.NotNil(n.t, n.attachProbe("cluster", "a", "").requestVote(cmtproto.PrecommitType, 5, 0, blockX))
+	standby := n.attachProbe("cluster", "b", "")
+	shell.WaitUntil(n.t, "the slot has a prevote for the locked block", func() bool {
+		err := standby.SignVote(chainID, newVote(cmtproto.PrevoteType, 5, 1, blockY))
+		require.Error(n.t, err)
+		return strings.Contains(err.Error(), "slot is closed")
+	})
+	n.requireFailure(exportScript+"cluster/admin", "no node is known to have the last vote")
+	standby.waitForSigner()
+	require.NotNil(n.t, standby.requestVote(cmtproto.PrevoteType, 5, 1, blockX))
+	n.Run(exportScript + "cluster/admin")
 }

@@ -27,7 +27,8 @@ func TestStockNodes(t *testing.T) {
 	for _, version := range []string{"v0.37.18", "v0.38.27", "v0.40.1", "v1.0.1"} {
 		runNetwork("Failover/"+version, version, 5, runFailover)
 		runNetwork("VoteForLostBlock/"+version, version, 2, recordVoteForLostBlock)
-		runNetwork("PrecommitOfLostNode/"+version, version, 2, relayPrecommitOfLostNode)
+		runNetwork("PrecommitOfLostNode/"+version, version, 2, func(n *network) { relayPrecommitOfLostNode(n, false) })
+		runNetwork("EarlierPrecommit/"+version, version, 2, func(n *network) { relayPrecommitOfLostNode(n, true) })
 		runNetwork("RestartInLock/"+version, version, 2, restartNodeInLock)
 	}
 	runNetwork("MoveValidatorByTheManual", "v0.38.27", 3, moveValidatorByTheManual)
@@ -36,6 +37,7 @@ func TestStockNodes(t *testing.T) {
 		runNetwork(name, "v0.38.27", 2, test)
 	}
 	runNetwork("OtherKeyType", "v0.40.1", 3, claimBesideOtherKeyType)
+	runNetwork("ElectionBesideQuorum", "v0.38.27", 2, claimBesideSingleQuorum)
 	runNetwork("RecoverLostCluster", "v0.38.27", 3, recoverLostCluster)
 	runNetwork("ImportTmkmsByTheManual", "v0.38.27", 1, func(n *network) { importByTheManual(n, 0, writeTmkmsFiles) })
 	runNetwork("ImportHorcruxByTheManual", "v0.38.27", 1, func(n *network) { importByTheManual(n, 1, writeHorcruxFiles) })
@@ -123,6 +125,17 @@ func moveValidatorByTheManual(n *network) {
 	n.killReplicas("a", "b", "w")
 	n.startNode(moved)
 	n.waitForSignatures("the key file signs again", keys...)
+	n.requireOneSignaturePerSlot()
+}
+
+// claimBesideSingleQuorum has a validator that commits without waiting for the key, whose precommits are often nil or
+// late. The election's length depends on their share, so only claimTimeout bounds it.
+func claimBesideSingleQuorum(n *network) {
+	keys := []chain.PublicKey{n.importFileKey("cluster"), n.getFileKey(n.nodes[1])}
+	n.writeGenesis(keys, 1, 3)
+	n.startNode(n.nodes[1])
+	n.startAttachedNode(n.nodes[0])
+	shell.WaitWithTimeout(n.t, "the key has claimed a lease", claimTimeout, n.newSignatureCondition(keys))
 	n.requireOneSignaturePerSlot()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -43,9 +44,12 @@ func (a *Admin) ExportKey(
 		return KeyImport{}, err
 	}
 	// The retirement checks whether the record is complete.
-	record, _ := mergeRecords(a.GetRegistry().Cluster, key, a.readStatuses(ctx, key)[key.ID()])
+	all := a.sendCommands(ctx, nil, selectKeys(key))
+	record, _ := mergeRecords(a.GetRegistry().Cluster, key, all.groupByKey()[key.ID()])
 	if key.Export != nil {
 		record = newExportedRecord(key)
+	} else if err := checkLockedPrevoteDelivery(key, record, all); err != nil {
+		return KeyImport{}, err
 	}
 	current[0].Record = &record
 	if err := checkDestination(current[0]); err != nil {
@@ -61,6 +65,41 @@ func (a *Admin) ExportKey(
 		exported.Record.Signature = new(exported.PrivateKey.Sign(last.SignBytes(key.ChainID)))
 	}
 	return exported, nil
+}
+
+// checkLockedPrevoteDelivery fails if the lock may have substituted the last vote for a node's request, and no node has
+// it. A key file repeats a vote only to a node that asks for the same one.
+func checkLockedPrevoteDelivery(key registry.Key, record interchange.Record, all replies) error {
+	last, statuses := record.LastIssued, all.groupByKey()[key.ID()]
+	if last == nil || !privval.IsLockedPrevote(last.Message, record.Lock) ||
+		slices.ContainsFunc(statuses, isRetired) || !mayNeedVote(statuses, last.Height) {
+		return nil
+	}
+	var err error
+	for _, reply := range all {
+		if reply.status == nil {
+			continue
+		}
+		for _, node := range reply.status.Attachments {
+			if node.Key.ID() != key.ID() {
+				continue
+			}
+			if node.DeliveredPrevote == last.Position {
+				return nil
+			}
+			err = fmt.Errorf("no node is known to have the last vote of key %q, %v, and a key file may be unable to "+
+				"deliver it: run the node until its consensus_state has that vote, stop it, and repeat the command. "+
+				"If the chain does not need the vote, `haltsafe signer detach --key %[1]s` ends this check",
+				key.Name, last.Message)
+		}
+	}
+	return err
+}
+
+func mayNeedVote(statuses []*protocol.KeyStatus, height int64) bool {
+	return !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		return status.IsChainIndependent || status.Lease.View.Height >= height
+	})
 }
 
 // exportKeys hands stock keys to the cluster of destination, which is an empty registry for a file.
@@ -223,15 +262,12 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 		vote, found := logs.ChooseVote(slot)
 		// The destination takes every carried vote as issued.
 		isWithheld := found && isUnissuedAgainstLock(vote, record.Lock)
-		isNotNeeded := func(status *protocol.KeyStatus) bool {
-			return status.IsChainIndependent || status.Lease.View.Height >= slot.Height
-		}
 		switch {
 		case slot != record.HighWaterMark:
 			if found && !isWithheld {
 				export.EarlierVotes = append(export.EarlierVotes, vote.Message)
 			}
-		case isWithheld && slices.ContainsFunc(statuses, isNotNeeded):
+		case isWithheld && !mayNeedVote(statuses, slot.Height):
 			export.LastIssued = nil
 		case isWithheld && destination.IsZero() && e.abandonedHeight != slot.Height:
 			return nil, fmt.Errorf("the last vote of key %q, %v, is unsigned and conflicts with its lock on block %v. "+

@@ -94,15 +94,23 @@ func TestElectionWaitsForUpgradeOfReplicaWithNode(t *testing.T) {
 }
 
 func TestEarlierReleaseCannotStopKeyForElectionVote(t *testing.T) {
-	n := newNetwork(t, smallPower)
-	cluster := n.startImported("main")
-	n.followChain(20, cluster)
-	stop := lease.Stop{Height: n.getStatus(cluster).Lease.View.PresentHeight}
-	n.followChain(maxClaimLength, cluster)
-	n.runEarlierRelease(1, stop)
-	require.Zero(t, n.followChain(3, cluster))
-	n.runEarlierRelease(1, lease.Stop{Height: n.height})
-	require.True(t, n.getStatus(cluster).Lease.Stop.IsActive())
+	for _, hasElectionEnded := range []bool{false, true} {
+		n := newNetwork(t, smallPower)
+		cluster := n.startImported("main")
+		n.followChain(20, cluster)
+		stop := lease.Stop{Height: n.getStatus(cluster).Lease.View.PresentHeight}
+		require.True(t, stop.IsActive())
+		if hasElectionEnded {
+			n.followChain(maxClaimLength, cluster)
+		}
+		n.runEarlierRelease(1, stop)
+		require.False(t, n.getStatus(cluster).Lease.Stop.IsActive())
+		if hasElectionEnded {
+			require.Zero(t, n.followChain(3, cluster))
+		}
+		n.runEarlierRelease(1, lease.Stop{Height: n.height})
+		require.True(t, n.getStatus(cluster).Lease.Stop.IsActive())
+	}
 }
 
 func TestWitnessClearsStopForElectionVote(t *testing.T) {

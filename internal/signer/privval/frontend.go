@@ -64,6 +64,8 @@ type AttachmentStatus struct {
 	IsRedeliveryPending bool `json:"redelivery_pending,omitempty"`
 	// IsVoteOverdue means that the halted chain lacks a vote of the key, which this node has not asked for yet.
 	IsVoteOverdue bool `json:"vote_overdue,omitempty"`
+	// DeliveredPrevote is the highest one after round 0 that this replica has given to the node.
+	DeliveredPrevote chain.Position `json:"delivered_prevote,omitzero"`
 }
 
 // Frontend keeps a connection to each attached node, and follows each node's chain.

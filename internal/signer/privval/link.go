@@ -19,6 +19,7 @@ import (
 	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/dial"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
@@ -49,9 +50,10 @@ type link struct {
 	lastPrecommit atomic.Pointer[privvalproto.SignVoteRequest]
 	yieldTime     time.Time
 
-	mutex       sync.Mutex
-	isConnected bool
-	problem     string
+	mutex            sync.Mutex
+	isConnected      bool
+	problem          string
+	deliveredPrevote chain.Position
 }
 
 func startLink(
@@ -70,6 +72,7 @@ func startLink(
 func (l *link) getStatus() AttachmentStatus {
 	l.mutex.Lock()
 	status := AttachmentStatus{Attachment: l.attachment, Connected: l.isConnected, Problem: l.problem}
+	status.DeliveredPrevote = l.deliveredPrevote
 	l.mutex.Unlock()
 	watcher := l.requester.watcher
 	rpcProblem := cmp.Or(watcher.GetProblem(status.RPCAddress), watcher.GetProblem(status.ReferenceRPCAddress))
@@ -118,6 +121,18 @@ func (l *link) setStatus(isConnected bool, problem string) {
 		l.logger.Warn("stock node is not connected", "error", problem)
 	}
 	l.isConnected, l.problem = isConnected, problem
+}
+
+func (l *link) noteDelivery(vote *cmtproto.Vote) {
+	if vote.GetType() != cmtproto.PrevoteType || vote.Round == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	position := chain.Position{Height: vote.Height, Round: vote.Round, Step: chain.StepPrevote}
+	if position.Compare(l.deliveredPrevote) > 0 {
+		l.deliveredPrevote = position
+	}
 }
 
 func (l *link) run(ctx context.Context) {
@@ -189,7 +204,9 @@ func (l *link) serveConnection(ctx context.Context) error {
 			if _, err := connection.Write(response); err != nil {
 				return fmt.Errorf("write response: %w", err)
 			}
-			if isVoteRefused && time.Since(l.yieldTime) >= yieldInterval && l.hasOtherSigner() {
+			if !isVoteRefused {
+				l.noteDelivery(request.GetSignVoteRequest().GetVote())
+			} else if time.Since(l.yieldTime) >= yieldInterval && l.hasOtherSigner() {
 				l.yieldTime = time.Now()
 				return errors.New("the connection was closed, so that the signer that has the key can take it")
 			}

@@ -80,7 +80,12 @@ func (l *link) repeatRequests(
 	if err := l.sendVotes(ctx, l.attachment.RPCAddress, votes); err != nil {
 		// The status then asks for a restart of the node, which also makes it ask again.
 		l.logger.Warn("cannot send votes to a stock node's peer port", "height", votes[0].Height, "error", err)
-	} else if lastAnswer != nil {
+		return unsigned
+	}
+	for _, vote := range votes {
+		l.noteDelivery(&vote)
+	}
+	if lastAnswer != nil {
 		l.requester.lastAnswer.CompareAndSwap(lastAnswer, &answer{time: time.Now()})
 	}
 	return unsigned
