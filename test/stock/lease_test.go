@@ -48,6 +48,12 @@ func expireLease(n *mockNetwork) {
 	require.Nil(n.t, n.requestPrevote())
 }
 
+// isClaimHeight is the schedule on which all copies of a key must agree. Election votes have the other heights.
+func isClaimHeight(height int64) bool {
+	index := height + height/101
+	return (index+index/19)%5 == 0
+}
+
 // requireElection follows the chain until the key has a lease, which must begin two heights after 21 votes and a claim.
 func (n *mockNetwork) requireElection() {
 	voteCount := 0
@@ -62,6 +68,7 @@ func (n *mockNetwork) requireElection() {
 		}
 		if !timestamp.IsZero() {
 			require.Nil(n.t, n.node.requestVote(cmtproto.PrecommitType, n.height+1, 1, blockX), "a height has one kind")
+			require.Equal(n.t, isClaimHeight(n.height+1), hasClaimed, "height %d", n.height+1)
 		}
 		n.chain.AddBlock(timestamp)
 	}
