@@ -108,7 +108,8 @@ func (c *Client) Broadcast(ctx context.Context, signed []byte) (Receipt, error) 
 		err != nil && strings.Contains(err.Error(), rpcclient.AlreadyCommittedText):
 		// Only broadcast_tx_commit checks that a refusal does not come from a stale state.
 		return c.Commit(ctx, signed)
-	case err != nil && !strings.Contains(err.Error(), rpcclient.DuplicateText):
+	case err != nil && !strings.HasSuffix(err.Error(), rpcclient.DuplicateText):
+		// A duplicate that is not pending, such as one in a pruned block, has its reason after that text.
 		return receipt, newUnknownOutcomeError(signed, err)
 	}
 	return receipt, nil
