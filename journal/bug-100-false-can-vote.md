@@ -11,6 +11,6 @@ nodes that have committed it. For any other cause, after three silent rounds a p
 The first version asked the signer session for the majority. It has no view before `InitChain`, so a launch with an external application waited 30 s.
 It also listed these validators as `missing`; in a halt, status now counts every node that answers without a ready signer as reachable and `not_voting`.
 
-**Tests.** `TestConnectedMajorityIsOfOneClusterAndNeedsNoSession`, `TestNodeAtHaltHeightCannotVoteButLetsOthersCommitIt`, `TestVotePastConsecutiveProposersThatStoppedVoting`.
+**Tests.** `TestConnectedMajorityIsOfOneClusterAndNeedsNoView`, `TestNodeAtHaltHeightCannotVoteButLetsOthersCommitIt`, `TestVotePastConsecutiveProposersThatStoppedVoting`.
 
 **Cost.** After three silent rounds, a small validator whose votes no bundle carried can lose its turn.

@@ -18,8 +18,8 @@ func (c *Client) GetMajorityView() session.MajorityView {
 // RequestRecord starts a read of the key's record.
 func (c *Client) RequestRecord() { c.applyFromNode(c.session.RequestRecord) }
 
-// HasConnectedMajority reports whether a majority of some cluster is connected, even if it is fenced. It does not ask
-// the session, which knows no cluster while the node withholds its first view.
+// HasConnectedMajority reports whether a majority of some cluster is connected, even if it is fenced. It counts
+// links, since the session knows no cluster while the node withholds its first view.
 func (c *Client) HasConnectedMajority() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -38,11 +38,12 @@ func (c *Client) IsUnresponsive() bool {
 	return false
 }
 
-// hasMajority reports whether the connections that satisfy matches are a cluster's majority. It requires the mutex.
+// hasMajority reports whether the connections that satisfy matches are a cluster's majority. A cluster without the
+// key's custody would hide the outage of the one that signs, and does not count. It requires the mutex.
 func (c *Client) hasMajority(matches func(*transport.Connection) bool) bool {
 	connectedCounts := map[string]int{}
-	for _, link := range c.links {
-		if link.connection != nil && matches(link.connection) {
+	for endpointID, link := range c.links {
+		if link.connection != nil && matches(link.connection) && !c.session.IsCustodyElsewhere(endpointID) {
 			connectedCounts[link.path]++
 			if protocol.IsMajority(connectedCounts[link.path], len(link.current.credential.Replicas)) {
 				return true

@@ -5,11 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/signer/session"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
-func TestConnectedMajorityIsOfOneClusterAndNeedsNoSession(t *testing.T) {
-	client := &Client{links: map[int]*link{}}
+func TestConnectedMajorityIsOfOneClusterAndNeedsNoView(t *testing.T) {
+	client := &Client{links: map[int]*link{}, session: session.New(session.Config{})}
 	current := &dialer{credential: Credential{Replicas: make([]transport.Endpoint, 3)}}
 	for index, path := range []string{"source", "target", "source"} {
 		client.links[index] = &link{path: path, current: current}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
@@ -53,4 +54,23 @@ func (s *Session) GetMajorityView(now time.Duration) MajorityView {
 func (s *Session) RequestRecord(now time.Duration) {
 	s.context.Now = now
 	s.reader.requestRecord()
+}
+
+// IsCustodyElsewhere reports whether the replica at endpointID is known to be of a cluster that neither has the key's
+// custody nor is taking it, such as a prepared target or a former source.
+func (s *Session) IsCustodyElsewhere(endpointID int) bool {
+	endpoint := s.context.FindEndpoint(endpointID)
+	if endpoint == nil || endpoint.Status == nil || s.context.View.State == nil {
+		return false
+	}
+	status, claims := endpoint.Status, s.context.GetClaims()
+	isForeign := func(claim *chain.Claim) bool { return claim.IsBound() && claim.ClusterID != status.Replica.ClusterID }
+	isArriving := func(claim *chain.Claim) bool {
+		return claim.GetSequence() > claims.Latest.GetSequence() && !isForeign(claim)
+	}
+	handover := status.Migration.Handover
+	if status.TakeOver || isArriving(status.Claims.Latest) || handover != nil && isArriving(handover.Claim) {
+		return false
+	}
+	return isForeign(claims.Latest) && isForeign(claims.GetInForce(s.context.GetHeight()))
 }
