@@ -83,6 +83,8 @@ type poller struct {
 	heightStartedAt, haltedAt time.Duration
 	// challengedAt is the time of the last own challenge, and nextDemandAt one interval after the last partial one.
 	challengedAt, nextDemandAt time.Duration
+	// fullPollTimes are those of the last two own challenges to all validators, the earlier first.
+	fullPollTimes [2]time.Duration
 }
 
 // request is a challenge that waits for statements.
@@ -233,8 +235,12 @@ func (p *poller) startDuePolls() {
 func (p *poller) challengeValidators(now time.Duration) {
 	state := p.state.Load()
 	overloadDelay := p.host.GetOverloadDelay()
+	hasPeers := len(p.host.Peers()) > 0
+	if !hasPeers { // Nobody can answer.
+		p.fullPollTimes = [2]time.Duration{now, now}
+	}
 	// Nodes that are still joining disagree on the collectors, and their polls would slow down their handshakes.
-	if state == nil || len(p.host.Peers()) == 0 || overloadDelay > 0 && p.host.IsJoining() && !p.isRenewed {
+	if state == nil || !hasPeers || overloadDelay > 0 && p.host.IsJoining() && !p.isRenewed {
 		p.challengeAt = now + minBatchInterval + overloadDelay/4
 		return
 	}
@@ -256,6 +262,9 @@ func (p *poller) challengeValidators(now time.Duration) {
 		p.floodUntil = p.challengeAt
 	}
 	p.lastRequest = &request{drawnAt: now, nonce: drawNonce(), isPartial: isPartial && !p.isSmallNetwork()}
+	if !p.lastRequest.isPartial {
+		p.fullPollTimes = [2]time.Duration{p.fullPollTimes[1], now}
+	}
 	if p.router.isRelay() {
 		p.addToBatch(now, gossippb.Scope_SCOPE_DELEGATE, p.lastRequest)
 		return

@@ -37,6 +37,14 @@ func (g *Gossip) SetOwnStatement(statement Statement) { g.statements.own.Store(&
 // SetStatementDemand starts or stops asking every validator for its statement, about once a second.
 func (g *Gossip) SetStatementDemand(isActive bool) { g.statements.setDemand(isActive) }
 
+// GetPreviousPollTime returns the time of the last but one challenge to all validators, or else the start of the
+// height. Answers to the last one may still be in transit.
+func (g *Gossip) GetPreviousPollTime() time.Duration {
+	g.statements.mutex.Lock()
+	defer g.statements.mutex.Unlock()
+	return max(g.statements.fullPollTimes[0], g.statements.heightStartedAt)
+}
+
 // endorsedNode is a node with the proof of its validator.
 type endorsedNode struct {
 	id          p2p.ID

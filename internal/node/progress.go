@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
@@ -83,7 +84,25 @@ func (n *node) enqueueTick() {
 	if n.driver.NeedsRecord(platform.ReadBootClock(), condition) {
 		n.signer.RequestRecord()
 	}
+	if n.lacksRespondents() != n.height.MayBeIsolated {
+		n.publishView()
+	}
 	n.enqueueEvent(core.Tick{Condition: condition})
+}
+
+// listRespondents requires the mutex.
+func (n *node) listRespondents(validators *chain.ValidatorSet) (respondents, readySigners chain.Bitmap) {
+	return n.driver.ListRespondents(platform.ReadBootClock(), n.gossip.GetPreviousPollTime(), validators)
+}
+
+// lacksRespondents reports whether the validators that are silent in a halt have a quorum. It requires the mutex.
+func (n *node) lacksRespondents() bool {
+	if !n.signing.isHaltReported {
+		return false
+	}
+	validators := n.height.State.Validators
+	respondents, _ := n.listRespondents(validators)
+	return validators.HasQuorum(validators.TotalPower() - validators.SumPower(respondents))
 }
 
 func (n *node) getProgress() core.Status {
@@ -92,7 +111,8 @@ func (n *node) getProgress() core.Status {
 	if n.driver == nil {
 		return core.Status{IsCatchingUp: true, IsUnconfirmed: true}
 	}
-	progress := n.driver.GetStatus(platform.ReadBootClock())
+	now := platform.ReadBootClock()
+	progress := n.driver.GetStatus(now)
 	// The driver learns of a catch-up only at its next tick, and never of one that cannot be verified
 	// because the validators that it knows have left.
 	if n.syncer.IsCatchingUp() || progress.MayBeIsolated && n.syncer.GetProblem() != "" {
@@ -100,9 +120,9 @@ func (n *node) getProgress() core.Status {
 		progress.IsHalted = false
 		progress.MayLackBlock = false
 	}
-	// Only the block's time gives the age of a commit that this node did not decide.
-	if state := n.executor.State(); state.Height > n.decidedHeight {
-		progress.SinceCommit = max(progress.SinceCommit, n.env.Now().Sub(state.LastBlockID.Timestamp()))
+	if state := n.executor.State(); state.Height > 0 {
+		age := n.driver.EstimateCommitAge(now, n.env.Now(), state.LastBlockID)
+		progress = n.driver.ApplyCommitAge(now, progress, age)
 	}
 	return progress
 }

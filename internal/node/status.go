@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
@@ -55,13 +54,14 @@ func (n *node) getStatus() rpc.Status {
 	if n.driver == nil {
 		return status
 	}
-	status.ReadySigners = n.driver.ListReadySigners(platform.ReadBootClock(), status.State.Validators)
-	if status.IsHalted && status.Reachable != nil { // These are reported as not voting, and not as missing.
-		status.Reachable = status.Reachable.Clone()
-		status.Reachable.Merge(n.driver.ListNodesWithoutSigner(platform.ReadBootClock(), status.State.Validators))
-		if status.IsAtHaltHeight { // Stopped nodes cannot vote, so gossip does not count them.
-			status.Reachable.Merge(status.ReadySigners)
+	respondents, readySigners := n.listRespondents(status.State.Validators)
+	status.ReadySigners = readySigners
+	// Gossip omits validators that cannot vote, and in an overload it retains silent ones for tens of seconds.
+	if status.IsHalted {
+		if !n.signing.isHaltReported { // A halt height is reported before the first poll.
+			respondents.Merge(status.Reachable)
 		}
+		status.Reachable = append(chain.Bitmap{}, respondents...) // Nil would mean unknown.
 	}
 	if progress := n.driver.GetConsensusStatus(); progress.Height == status.State.Height+1 {
 		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil

@@ -55,6 +55,10 @@ type Driver struct {
 	isLagging bool
 	// deferredCommit is the decision that waits at the gate, or nil.
 	deferredCommit *chain.VoteGroup
+	// hasNewDecision is set once the node has decided the current height together with the network.
+	hasNewDecision bool
+	// blockTimeOffset is the time of the last such commit minus that of its block, or nil. It serves reports only.
+	blockTimeOffset *time.Duration
 
 	// These hold the values last emitted. ownStatement.Validator is zero on a node without a key.
 	ownStatement               Statement
@@ -122,6 +126,9 @@ func (d *Driver) startHeight(event StartHeight) {
 	if d.state != nil {
 		d.awaitsQuorum = !d.IsCommitRecent(d.now)
 		d.halt.observeCommit(d.now)
+		if d.hasNewDecision && state.Height == d.state.Height+1 {
+			d.blockTimeOffset = new(d.now - time.Duration(state.LastBlockID.Time))
+		}
 		blockDuration := time.Duration(state.LastBlockID.Time - d.state.LastBlockID.Time)
 		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.gate.takeCredit(blockDuration, d.halt.interval))
 		hasOwnPrecommit := d.gate.observeRecordedCommit(d.now, event.RecordedCommit, min(blockDuration, d.halt.interval))
@@ -133,7 +140,7 @@ func (d *Driver) startHeight(event StartHeight) {
 	}
 	d.state = state
 	d.setCondition(event.Condition)
-	d.deferredCommit = nil
+	d.deferredCommit, d.hasNewDecision = nil, false
 	d.statements.removeFormerValidators(state)
 	d.evaluateStatements()
 	d.scheduleTick()
@@ -186,6 +193,7 @@ func (d *Driver) evaluateStatements() {
 		d.freshness.confirmState(d.state, d.statements)
 	}
 	if d.deferredCommit != nil && d.MayCommit(d.now, d.state) {
+		d.hasNewDecision = d.isDecisionNew()
 		d.emitEffect(Commit{Commit: d.deferredCommit})
 		d.deferredCommit = nil
 	}
@@ -296,22 +304,20 @@ func (d *Driver) GetStatus(now time.Duration) Status {
 // GetConsensusStatus returns the state of the machine.
 func (d *Driver) GetConsensusStatus() consensus.Status { return d.machine.Status() }
 
-// ListReadySigners returns the members of validators that have lately stated that their signer is ready.
-func (d *Driver) ListReadySigners(now time.Duration, validators *chain.ValidatorSet) (ready chain.Bitmap) {
+// ListRespondents returns the members of validators whose nodes have answered lately or since pollTime, and those of
+// them that stated a ready signer.
+func (d *Driver) ListRespondents(
+	now, pollTime time.Duration, validators *chain.ValidatorSet,
+) (respondents, readySigners chain.Bitmap) {
+	horizon := min(now-statementMargin, pollTime)
 	for index := range validators.Len() {
-		if now-d.statements.getSummary(validators.At(index).Address).lastReadyTime <= statementMargin {
-			ready.Set(index)
+		summary := d.statements.getSummary(validators.At(index).Address)
+		if summary.lastSeenTime >= horizon {
+			respondents.Set(index)
+		}
+		if summary.lastReadyTime >= horizon {
+			readySigners.Set(index)
 		}
 	}
-	return ready
-}
-
-// ListNodesWithoutSigner returns the members of validators whose nodes have lately answered, none with a ready signer.
-func (d *Driver) ListNodesWithoutSigner(now time.Duration, validators *chain.ValidatorSet) (answering chain.Bitmap) {
-	for index := range validators.Len() {
-		if now-d.statements.getSummary(validators.At(index).Address).lastSeenTime <= statementMargin {
-			answering.Set(index)
-		}
-	}
-	return answering.Without(d.ListReadySigners(now, validators))
+	return respondents, readySigners
 }

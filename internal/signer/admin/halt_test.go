@@ -44,3 +44,23 @@ func TestKeyWithoutRecentSignatureIsNotSigning(t *testing.T) {
 	}
 	require.False(t, newStatus(contents, all).Keys[0].Signing)
 }
+
+func TestFencedReplicaShowsThatChainContinuesWithoutKey(t *testing.T) {
+	for _, isPrimaryRunning := range []bool{true, false} {
+		for lag, isExpectedToSign := range map[int64]bool{1: true, 2: false} {
+			report := reportKey(func(status *protocol.KeyStatus) {
+				status.Height, status.HighWaterMark.Height = 100, 100
+				switch {
+				case status.Replica.Index == 1:
+					status.Fence, status.Height = &protocol.Fence{Missing: "a peer"}, 100+lag
+				case isPrimaryRunning:
+					status.Halted = true
+				default:
+					status.NodeCount = 0
+				}
+			})
+			require.Equal(t, isExpectedToSign, report.Signing, "lag %d", lag)
+			require.Equal(t, isPrimaryRunning && !isExpectedToSign, report.MayBeIsolated, "lag %d", lag)
+		}
+	}
+}

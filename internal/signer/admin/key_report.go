@@ -113,11 +113,21 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	unfenced := slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool {
 		return status.Fence != nil && len(report.Fences) < len(statuses)
 	})
-	var markHeight int64
+	markHeight, unfencedHeight, unfencedNodeCount := int64(0), int64(0), 0
 	for _, status := range unfenced {
 		markHeight = max(markHeight, status.HighWaterMark.Height)
+		unfencedHeight = max(unfencedHeight, status.Height)
+		if !cluster.Members[status.Replica.Index].Witness || !hasEveryHolder {
+			unfencedNodeCount += status.NodeCount
+		}
 	}
 	report.Halted, report.MayBeIsolated = readHalt(unfenced)
+	// Halted nodes differ by at most one height.
+	report.MayBeIsolated = report.MayBeIsolated || report.Halted && !key.Stock && chainHeight > unfencedHeight+1
+	markLagLimit := int64(maxMarkLag)
+	if unfencedNodeCount == 0 && !key.Stock { // No request can be in transit.
+		markLagLimit = 1
+	}
 	custody := readCustody(cluster.ID, statuses)
 	hasCurrentClaims := func(status *protocol.KeyStatus) bool { return status.HasClaimsAt(report.HighWaterMark.Height) }
 	if !slices.ContainsFunc(statuses, hasCurrentClaims) {
@@ -137,7 +147,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		!report.Halted && report.NodeCount > 0
 	report.hasJustArrived = custody.arrivalHeight > 0 && chainHeight <= custody.arrivalHeight+maxMarkLag
 	report.Signing = report.CanSign && report.NodeCount > 0 &&
-		(chainHeight <= markHeight+maxMarkLag || report.hasJustArrived)
+		(chainHeight <= markHeight+markLagLimit || report.hasJustArrived)
 	report.Signing = report.Signing && !report.MayBeIsolated
 	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
 	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere

@@ -24,6 +24,8 @@ type View struct {
 	CaughtUp bool
 	// MayBeSlow is set until the node itself reports a halt, which takes longer than the quiet period.
 	MayBeSlow bool
+	// MayBeIsolated is set in a reported halt while under a third of the power answers. Reachable expires later.
+	MayBeIsolated bool
 	// IsAtHaltHeight means that the node has stopped on purpose, so a lack of votes is no sign of isolation.
 	IsAtHaltHeight bool
 }
