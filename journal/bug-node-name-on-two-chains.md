@@ -8,6 +8,6 @@
 
 **Fix:** The latest of each name and chain counts while it is connected. Otherwise the command names the omitted node.
 
-**Tests:** `TestNodeIsListedDespiteSameNameOnAnotherChain`.
+**Tests:** `TestNodeIsListedDespiteSameNameForAnotherKey`.
 
 **Cost and alternatives:** Counting it always was rejected: after a relaunch, a node would get a credential for the dead chain.

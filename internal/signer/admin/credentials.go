@@ -186,19 +186,18 @@ func (a *Admin) ListCredentials(status Status) []registry.Credential {
 }
 
 // ListNodes returns the nodes whose latest unrevoked credential is for one of keys. It lists a node once for each
-// key if the order of its credentials is unknown. An earlier credential for another chain may be that of another node
+// key if the order of its credentials is unknown. An earlier credential for another key may be that of another node
 // with the same name, so it counts while it is connected, and is listed in omitted otherwise.
 func (a *Admin) ListNodes(ctx context.Context, keys []registry.Key) (nodes, omitted []NodeSpec) {
 	contents := a.GetRegistry()
-	latest := listLatestNodeNames(contents, func(node pki.Subject) string { return node.Name })
-	latestOfChain := listLatestNodeNames(contents, func(node pki.Subject) string { return node.Name + " " + node.ChainID })
+	names, latest := contents.ListNodeNames(), listLatestNodeNames(contents)
 	listLinks := sync.OnceValue(func() []control.Link {
 		reader := a.newReader()
 		reader.view.Store(contents) // A recovery must not store a removal of its keys.
 		return reader.GetStatus(ctx).listNodeLinks()
 	})
 	for _, key := range keys {
-		for _, name := range latestOfChain[key.ID()] {
+		for _, name := range names[key.ID()] {
 			isNode := func(link control.Link) bool { return link.Name == name && key.IsUsableBy(link.Subject) }
 			if slices.Contains(latest[key.ID()], name) || slices.ContainsFunc(listLinks(), isNode) {
 				nodes = append(nodes, NodeSpec{name, key.Name})
@@ -210,17 +209,17 @@ func (a *Admin) ListNodes(ctx context.Context, keys []registry.Key) (nodes, omit
 	return nodes, omitted
 }
 
-// listLatestNodeNames is ListNodeNames for the latest unrevoked credentials of each group.
-func listLatestNodeNames(contents *registry.Registry, getGroup func(pki.Subject) string) map[protocol.KeyID][]string {
+// listLatestNodeNames is ListNodeNames for the latest unrevoked credentials of each name.
+func listLatestNodeNames(contents *registry.Registry) map[protocol.KeyID][]string {
 	latest, sequences := *contents, map[string]uint64{}
 	for _, credential := range latest.Credentials {
-		if group := getGroup(credential.Subject); !credential.Revoked && credential.Role == pki.RoleNode {
-			sequences[group] = max(sequences[group], credential.Sequence)
+		if !credential.Revoked && credential.Role == pki.RoleNode {
+			sequences[credential.Name] = max(sequences[credential.Name], credential.Sequence)
 		}
 	}
 	latest.Credentials = maps.Clone(latest.Credentials)
 	maps.DeleteFunc(latest.Credentials, func(_ string, credential registry.Credential) bool {
-		return credential.Sequence < sequences[getGroup(credential.Subject)]
+		return credential.Sequence < sequences[credential.Name]
 	})
 	return latest.ListNodeNames()
 }

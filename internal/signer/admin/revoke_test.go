@@ -219,17 +219,23 @@ func TestNodeIsListedOnlyForItsLatestKey(t *testing.T) {
 	require.Equal(t, []NodeSpec{{"primary", "rotated"}, {"standby", "former"}}, nodes)
 }
 
-func TestNodeIsListedDespiteSameNameOnAnotherChain(t *testing.T) {
+func TestNodeIsListedDespiteSameNameForAnotherKey(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t)
-	require.NoError(t, getError(c.admin.GenerateKeys(t.Context(), []KeySpec{{Name: "other", ChainID: "demo-2"}})))
-	require.NoError(t, c.connectNode(t.Context(), c.issueCredential("primary", "key"), "a", "a"))
-	c.issueCredential("standby", "key")
-	c.issueCredential("primary", "other")
-	c.issueCredential("standby", "other")
-	nodes, omitted := c.admin.ListNodes(t.Context(), []registry.Key{c.key})
-	require.Equal(t, []NodeSpec{{"primary", "key"}}, nodes)
-	require.Equal(t, []NodeSpec{{"standby", "key"}}, omitted)
+	for _, isSameChain := range []bool{false, true} {
+		c := startTestCluster(t)
+		other := KeySpec{Name: "other", ChainID: "demo-2"}
+		if isSameChain {
+			other.ChainID = c.key.ChainID
+		}
+		require.NoError(t, getError(c.admin.GenerateKeys(t.Context(), []KeySpec{other})))
+		require.NoError(t, c.connectNode(t.Context(), c.issueCredential("primary", "key"), "a", "a"))
+		c.issueCredential("standby", "key")
+		c.issueCredential("primary", "other")
+		c.issueCredential("standby", "other")
+		nodes, omitted := c.admin.ListNodes(t.Context(), []registry.Key{c.key})
+		require.Equal(t, []NodeSpec{{"primary", "key"}}, nodes, other.ChainID)
+		require.Equal(t, []NodeSpec{{"standby", "key"}}, omitted, other.ChainID)
+	}
 }
 
 func TestCommandsWithoutRouteLeaveLeftoverHomesAlone(t *testing.T) {
