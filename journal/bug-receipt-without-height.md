@@ -7,7 +7,7 @@ Both clusters precommitted in one round.
 
 **Cause:** The source stated its current height, whose validators had never stored the claim. A target without the first storage proof took that height as covered.
 
-**Fix:** A receipt signs the height of its storage proof, and the source states at most that height.
+**Fix:** A receipt signs the height of its storage proof, and the source states that height.
 
 **Tests:** `TestWipedTargetDoesNotSignBesideSourceAfterLateConfirmation`, and `RECEIPT_WITHOUT_HEIGHT` in `spec/coverage.pml`.
 

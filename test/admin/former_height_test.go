@@ -103,3 +103,16 @@ func TestOfflinePinDoesNotTrustEarlierHome(t *testing.T) {
 	d.requireFailure("rm main/a/marker.json; "+otherEnvironment+pinDraft+"$ADMIN", "--former-height HEIGHT")
 	d.Run("rm -r main/a; mv latest main/a; " + otherEnvironment + pinDraft + "current/admin")
 }
+
+func TestRecoveryAppliesFormerHeightToUnusedKeyOnlyIfNamed(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.runf("haltsafe key generate unused --home $ADMIN --chain-id %s", chainID)
+	d.replaceGenesis()
+	d.Run(pinReset + "$ADMIN")
+	d.stop("main/a")
+	const prepare = recoverFromAdmin + "$NEW_ADMIN --prepare --former-height "
+	d.requireFailure(prepare+"5000", `key "unused" has no recorded signature`)
+	d.Run(prepare + "0")
+	d.Run(prepare + "5000 unused")
+}

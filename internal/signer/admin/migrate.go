@@ -114,6 +114,9 @@ func copyKeys(
 			// The lost home may predate an undo of its reset, after which the key continued to sign.
 			former = registry.TrustRoot{}
 			former.GenesisHash = source.GetRegistry().GetLastReset(key).FormerGenesisHash
+			if err := checkUnusedKeyIsNamed(source.GetRegistry(), key, options); err != nil {
+				return nil, err
+			}
 		}
 		if !isSourceRunning && !former.GenesisHash.IsZero() {
 			if err := roots.closeRecoveredSlots(key, former, statement); err != nil {
@@ -156,7 +159,8 @@ func (a *Admin) addClaimRecords(
 		}
 		if time.Since(started) > majorityTimeout || !platform.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%s: the source knows no custody claim in force, so nothing was changed; "+
-				"a key can migrate once it is a validator and its replicas and a node run", describeNames("key", unclaimed))
+				"a key can migrate once it is a validator and its replicas and a node run; to move only the others, name them",
+				describeNames("key", unclaimed))
 		}
 	}
 }

@@ -163,6 +163,18 @@ func (c *change) closeFormerSlots(
 		describeNames("key", unknownNames), genesisHash, max(existing.Height-1, 0))
 }
 
+// checkUnusedKeyIsNamed keeps the former height of other keys from silencing one that was generated for the reset.
+func checkUnusedKeyIsNamed(lost *registry.Registry, key registry.Key, options MigrateOptions) error {
+	mark, formerHash := lost.Marks[key.ID()], lost.GetLastReset(key).FormerGenesisHash
+	isUnused := !formerHash.IsZero() && mark.HighWaterMark.Height <= 1 && mark.UnusedHeights[formerHash] == 0
+	if !isUnused || len(options.Keys) > 0 || options.FormerHeight == nil || *options.FormerHeight == 0 {
+		return nil
+	}
+	return fmt.Errorf("key %q has no recorded signature above height 1 for genesis hash %v, and --former-height %d would "+
+		"silence it up to that height, so nothing was changed: repeat with --prepare and the names of the keys that "+
+		"signed for it, and then recover all keys with --former-height 0", key.Name, formerHash, *options.FormerHeight)
+}
+
 // closeRecoveredSlots applies the statement of a recovery from a home that has pinned former. A stored statement
 // does not suffice: the reset may have been postponed since, while the lost cluster continued to sign.
 func (c *change) closeRecoveredSlots(key registry.Key, former registry.TrustRoot, statement PinOptions) error {

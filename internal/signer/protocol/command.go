@@ -124,7 +124,7 @@ type Retirement struct {
 	Certificates []Certificate `json:"certificates,omitempty"`
 	// HasOwnClaim is unused. The signature of a retirement from log version 2 may cover it.
 	HasOwnClaim bool `json:"has_own_claim,omitempty"`
-	// Height is the halted height as the replica knew it, or that of a receipt if that is lower.
+	// Height is the halted height as the replica knew it, or that of the last receipt that it has confirmed.
 	Height      int64 `json:"height"`
 	AfterStored bool  `json:"after_stored,omitempty"`
 	// Signature is by the replica key that the claim in force lists at Index.

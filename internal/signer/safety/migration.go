@@ -153,8 +153,9 @@ func (e RetirementRequested) apply(k *KeyState) error {
 		retirement.State = protocol.StateRestored
 	}
 	retirement.AfterStored = retirement.AfterStored || request.Receipt != nil
-	// After a restore the replica retires at its current height, whose validators may not have stored the claim.
-	retirement.Height = min(retirement.Height, cmp.Or(request.StorageHeight, retirement.Height))
+	// A confirmation ends every earlier halt proof, and the validators of the receipt's height refuse a new one. Those of
+	// a restored replica's current height may not.
+	retirement.Height = cmp.Or(request.StorageHeight, retirement.Height)
 	if len(request.Earlier) > 0 {
 		retirement.Seen = nil
 	}

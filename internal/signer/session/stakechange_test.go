@@ -133,3 +133,20 @@ func TestWipedTargetDoesNotSignBesideSourceAfterLateConfirmation(t *testing.T) {
 	network.runUntilReady(first)
 	requireOnlySourceSigns(t, first, second)
 }
+
+func TestHandoverFromLaggingSourceNeedsNoStatement(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	target := network.addTarget("target", 3, first)
+	network.halt()
+	network.runMigrationUntilHandover(first.cluster, target)
+	first.stop()
+	network.resume()
+	clear(network.claims)
+	network.commitBlocks(8)
+	network.nodes[3].stop()
+
+	first.start()
+	first.connect(target.Replicas...)
+	network.runUntilReady(first)
+	require.Equal(t, 4, network.commitBlocks(4))
+}

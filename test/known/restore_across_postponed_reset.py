@@ -1,0 +1,54 @@
+"""Replicas are backed up after the pin of a reset. The reset is undone, happens 40 blocks later, and the replicas are restored.
+
+CONTROL=1 takes the backups after the final pin.
+"""
+from harness.native import *
+
+
+def check_marks():
+    main, other = Cluster("main", ["validator"]), Cluster("other", ["first"], 1)
+    successor = Cluster("successor", ["second"], 1)
+    network = Network([main, other], {"validator": 10, "first": 90}, parameters={"block_interval_ms": 200})
+    network.start_chain(height=25)
+    stop_services(network.list_nodes(), signal.SIGTERM)
+    os.rename("genesis.json", "former.json")
+    Path("genesis.json").write_text(Path("former.json").read_text().replace(other.public_keys["first"], successor.public_keys["second"])
+                                    .replace(network.get_address("first"), compute_address(successor.public_keys["second"])))
+
+    def pin_genesis(path, *flags):
+        print_log(main.run_admin("signer", "pin", "--genesis", path, "--stop-signing", *flags).stdout)
+        main.run_admin("signer", "status", "--wait", "3s", check=False)
+
+    def create_backups():
+        for replica in main.replicas:
+            run_haltsafe("signer", "backup", "--home", replica.home, "--output", f"{replica.name}.backup")
+
+    pin_genesis("genesis.json")
+    if not IS_CONTROL:
+        create_backups()
+    pin_genesis("former.json")
+    network.start_chain(height=65)
+    former_height = network.get_height() + 2
+    stop_services(network.list_nodes(), signal.SIGTERM)
+    pin_genesis("genesis.json", "--former-height", former_height)
+    if IS_CONTROL:
+        create_backups()
+    successor.run_admin("signer", "pin", "--genesis", "genesis.json")
+    del network.nodes["first"]
+    shutil.rmtree("validator/data")
+    shutil.copy("genesis.json", "validator/config/genesis.json")
+    network.add_node("second", successor, "second")
+    network.start_chain(height=4)
+    stop_services(main.replicas, signal.SIGTERM)
+    for replica in main.replicas:
+        os.rename(replica.home, f"lost-{replica.name}")
+        run_haltsafe("signer", "restore", f"{replica.name}.backup", "--home", replica.home)
+    start_services(main.replicas)
+    require_within(lambda: network.get_height() > former_height + 10, 90, "the former chain's height")
+    silent_keys = network.wait_for_signatures(["validator"], 10)
+    stop_services(network.list_services() + successor.replicas, signal.SIGTERM)
+    conflicts = find_double_signatures()
+    return not conflicts and not silent_keys, f"{len(conflicts)} slots were signed twice: {list(conflicts.items())[:1]}; silent keys: {silent_keys}"
+
+
+run_check(check_marks)
