@@ -10,7 +10,11 @@ order. A restarted origin could also check a new submission, or a peer's copy, b
 **Fix:** A backup keeps its predecessor, also in the file, and is taken over only after that one is local, refused or committed.
 A submission first completes the takeover of the node's own transactions.
 
-**Test:** `TestTakeoverKeepsTheOrderOfTheOrigin`, `TestTakeoverWaitsForALostPredecessorUntilTheTimeout`,
+A restart of all nodes still reordered them. A lost connection in `CheckTx` counted as a refusal, and a node chained the transactions of
+all origins together, so one that committed elsewhere released its successor early. Each origin now has its own chain, also in the file.
+
+**Test:** `TestPredecessorsNeverCrossOrigins`, `TestFailedCheckKeepsThePredecessorsInTheFile`,
+`TestTakeoverKeepsTheOrderOfTheOrigin`, `TestTakeoverWaitsForALostPredecessorUntilTheTimeout`,
 `TestSavedTransactionsPrecedeNewSubmissions`.
 
 **Open:** After a crash the origin no longer knows what its holder has, so a new transaction can pass those

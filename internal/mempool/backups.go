@@ -31,6 +31,8 @@ type backup struct {
 	retryHeight int64
 	// predecessor is what a peer with a plain application has stated, or zero.
 	predecessor shortHash
+	// isOwn is set if this node has accepted the transaction from a client.
+	isOwn bool
 }
 
 // originBackups holds the backups of one peer in order of arrival, including removed ones.

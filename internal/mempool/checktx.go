@@ -147,7 +147,7 @@ func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// A transaction that this application refuses must not block its successors.
-	m.releaseSuccessors(transaction, !result.IsPending())
+	m.releaseSuccessors(transaction, result.Err == nil && !result.Response.IsOK())
 	if !result.IsPending() {
 		return result
 	}

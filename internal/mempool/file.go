@@ -96,7 +96,7 @@ func (m *Mempool) LoadFile() error {
 				"transactions again", m.options.Path, record.Version, fileVersion)
 		}
 		for _, transaction := range record.Transactions {
-			loaded := backup{transaction: transaction, checkedHeight: record.Height}
+			loaded := backup{transaction: transaction, checkedHeight: record.Height, isOwn: len(record.Predecessor) == 0}
 			copy(loaded.predecessor[:], record.Predecessor)
 			m.backups.insertBackup(orphanOrigin, loaded)
 			m.hasOwnOrphans.Store(m.checker == nil)
@@ -126,18 +126,21 @@ func (m *Mempool) saveDuringHalts(ctx context.Context) {
 
 // encodeLocal returns the records of the local entries that need the file, and marks them as saved. Unless isRewrite
 // is set, it omits those that are saved already. It requires the mutex.
-func (m *Mempool) encodeLocal(isRewrite bool) []byte {
+func (m *Mempool) encodeLocal(isRewrite bool) (content []byte) {
 	var transactions [][]byte
 	savesEveryCopy := m.savesEveryCopy()
 	for _, pending := range m.entries {
 		if !pending.isLocal || pending.isRemoved || pending.isSaved && !isRewrite {
 			continue
 		}
-		if pending.isSaved = !pending.hasBackup() || savesEveryCopy; pending.isSaved {
+		if pending.isSaved = !pending.hasBackup() || savesEveryCopy; pending.isSaved && pending.isForeign {
+			predecessor := pending.getPredecessorHash()
+			content = appendRecords(content, m.height, [][]byte{pending.transaction}, predecessor[:]...)
+		} else if pending.isSaved {
 			transactions = append(transactions, pending.transaction)
 		}
 	}
-	return appendRecords(nil, m.height, transactions)
+	return appendRecords(content, m.height, transactions)
 }
 
 func (m *Mempool) encodeFile() []byte {
@@ -162,7 +165,7 @@ func (m *Mempool) encodeFile() []byte {
 			continue
 		}
 		var predecessor []byte
-		if pending := m.getPendingPredecessor(held); pending != (shortHash{}) {
+		if pending := m.getPendingPredecessor(held); m.checker == nil && !held.isOwn {
 			predecessor = pending[:]
 		}
 		height := held.checkedHeight

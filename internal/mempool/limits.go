@@ -109,7 +109,8 @@ func (m *Mempool) isLinkCongested() bool {
 // estimateCongestion follows a block that has committed localBytes of this node's transactions.
 func (m *Mempool) estimateCongestion(localBytes int) {
 	m.refusedPriority = math.Inf(-1)
-	m.acceptsProbe = localBytes == 0 && m.lastLocal != nil && m.height-m.lastLocal.addedHeight > overdueBlocks
+	m.acceptsProbe = m.checker == nil && localBytes == 0 &&
+		(m.lastLocal == nil || m.height-m.lastLocal.addedHeight > overdueBlocks)
 	remainingBytes, isOverdue := maxBacklogBlocks*m.drainBytes, false
 	isOmitted := m.checker == nil && m.emptyBlockCount >= targetProposerCount
 	if isOmitted || float64(m.local.bytes) <= remainingBytes {

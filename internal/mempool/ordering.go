@@ -51,11 +51,27 @@ func skipRemoved(local *entry) *entry {
 	return pending
 }
 
-// linkPredecessor requires the mutex.
+// linkPredecessor keeps the origins apart: a transaction of another may commit early, which would release its
+// successor. It requires the mutex.
 func (m *Mempool) linkPredecessor(local *entry) {
-	if m.checker == nil {
+	if m.checker != nil {
+		return
+	}
+	held := m.backups.findBackup(m.backups.origins[orphanOrigin], local.transaction)
+	if local.isForeign = local.isAdopted && held != nil && !held.isOwn; local.isForeign {
+		local.predecessor = m.localByShortHash[held.predecessor]
+	} else {
 		local.predecessor, m.lastLocal = skipRemoved(m.lastLocal), local
 	}
+	m.localByShortHash[shortHash(local.hash[:])] = local
+}
+
+// getPredecessorHash returns zero if no predecessor of a local entry is pending.
+func (e *entry) getPredecessorHash() shortHash {
+	if e.predecessor = skipRemoved(e.predecessor); e.predecessor == nil {
+		return shortHash{}
+	}
+	return shortHash(e.predecessor.hash[:])
 }
 
 func (m *Mempool) encodePredecessors(transactions [][]byte) (encoded []byte) {
@@ -68,8 +84,8 @@ func (m *Mempool) encodePredecessors(transactions [][]byte) (encoded []byte) {
 		var predecessor shortHash
 		if known := m.findEntry(transaction); known == nil || !known.isLocal {
 			predecessor, _ = m.predecessors.Peek(computeShortHash(transaction))
-		} else if known.predecessor = skipRemoved(known.predecessor); known.predecessor != nil {
-			predecessor = shortHash(known.predecessor.hash[:])
+		} else {
+			predecessor = known.getPredecessorHash()
 		}
 		encoded = append(encoded, predecessor[:]...)
 	}

@@ -1,10 +1,14 @@
 package mempool
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	abcitypes "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -100,6 +104,37 @@ func TestTakeoverFindsAPredecessorInSkippedBlocks(t *testing.T) {
 	holder.SkipTo(newState(1))
 	holder.adoptOrphans(t.Context())
 	require.Equal(t, toBytes("b"), holder.List(10))
+}
+
+func TestPredecessorsNeverCrossOrigins(t *testing.T) {
+	holder := newHolder(t, "a", "b")
+	holder.admitTransactions(t.Context(), toBytes("x"), sourceClient, 0)
+	holder.markOrphaned(p2p.ID{1})
+	holder.adoptOrphans(t.Context())
+	holder.admitTransactions(t.Context(), toBytes("y"), sourceClient, 0)
+	first, second := computeShortHash([]byte("a")), computeShortHash([]byte("x"))
+	for range 2 {
+		require.Equal(t, slices.Concat(make([]byte, 2*shortHashSize), first[:], second[:]),
+			holder.encodePredecessors(toBytes("a", "x", "b", "y")))
+		holder = restartIdleMempool(t, holder)
+		holder.adoptOrphans(t.Context())
+	}
+}
+
+type disconnectedApplication struct{}
+
+func (disconnectedApplication) CheckTx(context.Context, *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
+	return nil, io.EOF
+}
+
+func TestFailedCheckKeepsThePredecessorsInTheFile(t *testing.T) {
+	holder := newHolder(t, "b", "a")
+	holder.options.Application = disconnectedApplication{}
+	holder.markOrphaned(p2p.ID{1})
+	holder.adoptOrphans(t.Context())
+	holder = restartIdleMempool(t, holder)
+	holder.adoptOrphans(t.Context())
+	require.Equal(t, toBytes("a", "b"), holder.List(10))
 }
 
 func TestSavedTransactionsPrecedeNewSubmissions(t *testing.T) {

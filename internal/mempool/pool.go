@@ -18,8 +18,9 @@ type entry struct {
 	transaction []byte
 	// hash is set only for a local entry.
 	hash chain.Hash
-	// predecessor is the previous local entry of a plain application.
+	// predecessor is a plain application's previous local entry of the same origin. isForeign is set if that is a peer.
 	predecessor *entry
+	isForeign   bool
 	// sequence numbers the entries in order of arrival.
 	sequence uint64
 	// account is nil if the application has no nonces, and once isNonceUsed is set.
@@ -95,16 +96,19 @@ type pool struct {
 	byTransaction map[string]*entry
 	localByHash   map[chain.Hash]*entry
 	accounts      map[fastpath.Sender]*account
-	local, remote partition
+	// localByShortHash is empty if the application has nonces.
+	localByShortHash map[shortHash]*entry
+	local, remote    partition
 	// adopted and gapUsage are parts of local: the adopted entries, and the others that are behind a nonce gap.
 	adopted, gapUsage usage
 }
 
 func newPool() pool {
 	return pool{
-		byTransaction: map[string]*entry{},
-		localByHash:   map[chain.Hash]*entry{},
-		accounts:      map[fastpath.Sender]*account{},
+		byTransaction:    map[string]*entry{},
+		localByHash:      map[chain.Hash]*entry{},
+		localByShortHash: map[shortHash]*entry{},
+		accounts:         map[fastpath.Sender]*account{},
 	}
 }
 
@@ -167,6 +171,7 @@ func (p *pool) removeEntry(removed *entry) {
 	removed.isRemoved = true
 	delete(p.byTransaction, string(removed.transaction))
 	delete(p.localByHash, removed.hash)
+	delete(p.localByShortHash, shortHash(removed.hash[:]))
 	p.getPartition(removed.isLocal).addEntry(removed, -1)
 	if removed.isAdopted {
 		p.adopted.addEntry(removed, -1)

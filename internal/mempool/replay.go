@@ -109,8 +109,11 @@ func (m *Mempool) moveToOrphans(moved *entry) *backup {
 	if previous := m.backups.findBackup(m.backups.getOrigin(orphanOrigin), moved.transaction); previous != nil {
 		m.backups.removeBackup(previous)
 	}
-	return m.backups.insertBackup(orphanOrigin,
-		backup{transaction: moved.transaction, addedHeight: moved.addedHeight, checkedHeight: m.height})
+	held := backup{transaction: moved.transaction, addedHeight: moved.addedHeight, checkedHeight: m.height}
+	if held.isOwn = !moved.isForeign; moved.isForeign && moved.predecessor != nil {
+		held.predecessor = shortHash(moved.predecessor.hash[:]) // It may have just become an orphan too.
+	}
+	return m.backups.insertBackup(orphanOrigin, held)
 }
 
 // searchRetainedBlocks also returns the height below which only the database can rule out a commit.
