@@ -24,6 +24,8 @@ var resumeTests = map[string]func(*mockNetwork){
 	"ResumeWaitsForReplay":                 resumeDuringReplay,
 	"ResumeWaitsForNodeThatIsBehind":       resumeBesideRolledBackNode,
 	"TwoCopiesSignOneMessagePerSlot":       claimWithTwoCopies,
+	"ResumeKeepsShownLock":                 resumeWithShownLock,
+	"ShownLockKeepsLoggedBlock":            resumeWithLoggedAndShownLock,
 	"ResumeKeepsImportedBurn":              resumeWithinBurn,
 }
 
@@ -113,6 +115,39 @@ func resumeDuringReplay(n *mockNetwork) {
 func resumeBesideRolledBackNode(n *mockNetwork) {
 	n.requireRefusedResume("--rpc", "it is at block 3",
 		strings.NewReplacer(`"5/0/`, `"4/0/`, `"latest_block_height":"4"`, `"latest_block_height":"3"`).Replace)
+}
+
+func resumeWithShownLock(n *mockNetwork) {
+	n.lockBlock()
+	n.chain.AddPrecommit(n.key, 0, blockX)
+	n.chain.AddPrecommit(n.key, 1, chain.BlockID{})
+	n.loseLogs()
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	for _, block := range []chain.BlockID{blockY, {}} {
+		require.ErrorContains(n.t, n.node.SignVote(chainID, newVote(cmtproto.PrevoteType, 5, 2, block)), "another block")
+	}
+	n.waitForStatus("whose ID its logs have lost")
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 2, blockX))
+
+	// The logs now have the lock, so the next resume needs no RPC for it.
+	n.attachValidator("cluster", "a", n.node.address,
+		"--rpc "+n.chain.StartServer(strings.NewReplacer(`"precommits"`, `"omitted"`).Replace))
+	n.restartCluster("true")
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	require.ErrorContains(n.t, n.node.SignVote(chainID, newVote(cmtproto.PrevoteType, 5, 3, blockY)), "another block")
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 3, blockY), "a locked node is exempt")
+}
+
+func resumeWithLoggedAndShownLock(n *mockNetwork) {
+	n.lockBlock()
+	n.chain.AddPrecommit(n.key, 0, blockX)
+	n.restartCluster("true")
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	n.node.requireLockedPrevote(1, blockY)
 }
 
 func resumeWithinBurn(n *mockNetwork) {

@@ -285,7 +285,7 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 // isUnissuedAgainstLock also applies a lock of a later round, which may have replaced an earlier one.
 func isUnissuedAgainstLock(vote lease.Vote, lock protocol.Lock) bool {
 	return vote.Ballot != lease.BallotIssued && vote.Step == chain.StepPrevote &&
-		lock.Height == vote.Height && vote.Round > 0 && lock.Block.Hash != vote.Block.Hash
+		lock.Height == vote.Height && vote.Round > 0 && !lock.MatchesBlock(vote.Block.Hash)
 }
 
 func newExportedToFileError(key registry.Key) error {

@@ -45,7 +45,10 @@ type Report struct {
 	Shown Positions `json:"shown,omitempty"`
 	// EarlierShown, in one report of each replica, has the highest votes that any of its RPCs has shown since its start.
 	EarlierShown Positions `json:"earlier_shown,omitempty"`
-	Error        string    `json:"error,omitempty"`
+	// Locks and EarlierLocks are the same for precommits for a block.
+	Locks        Locks  `json:"locks,omitempty"`
+	EarlierLocks Locks  `json:"earlier_locks,omitempty"`
+	Error        string `json:"error,omitempty"`
 
 	// prevotes are those of every round, in their text form.
 	prevotes []string
@@ -59,6 +62,9 @@ func (p Positions) raise(key chain.PublicKey, position chain.Position) {
 		p[key] = position
 	}
 }
+
+// Locks has the last precommit for a block of each key.
+type Locks map[chain.PublicKey]lease.Polka
 
 // CheckHalt fails unless some RPC responds and none has a block above height. It returns the votes that they show.
 func CheckHalt(reports []Report, height int64) (Positions, error) {
@@ -100,7 +106,7 @@ func (w *Watcher) InspectSources(ctx context.Context) []Report {
 		calls.Go(func() {
 			reports[index] = Report{
 				Address: asked.name, IsReference: asked.IsReference, AttachedKeys: attachedKeys[asked.Source],
-				Shown: Positions{},
+				Shown: Positions{}, Locks: Locks{},
 			}
 			if err := asked.rpc.fillReport(ctx, keys, &reports[index]); err != nil {
 				reports[index].Error = fmt.Sprintf("%.300v", err)
@@ -120,9 +126,13 @@ func (w *Watcher) InspectSources(ctx context.Context) []Report {
 		for key, position := range report.Shown {
 			w.shown.raise(key, position)
 		}
+		for key, lock := range report.Locks {
+			w.locks[key] = w.locks[key].Merge(lock)
+		}
 	}
 	if len(reports) > 0 {
 		reports[0].EarlierShown = maps.Clone(w.shown)
+		reports[0].EarlierLocks = maps.Clone(w.locks)
 	}
 	return reports
 }
@@ -153,7 +163,7 @@ func (c *client) fillReport(ctx context.Context, keys []chain.PublicKey, report 
 	return nil
 }
 
-// readRoundVotes reads consensus_state, which has votes as "Vote{INDEX:ADDRESS HEIGHT/ROUND/...".
+// readRoundVotes reads consensus_state, which has votes as "Vote{INDEX:ADDRESS HEIGHT/ROUND/TYPE BLOCK ...".
 func (c *client) readRoundVotes(ctx context.Context, keys []chain.PublicKey, report *Report) error {
 	ctx, cancel := context.WithTimeout(ctx, consensusStateTimeout)
 	defer cancel()
@@ -190,10 +200,15 @@ func (c *client) readRoundVotes(ctx context.Context, keys []chain.PublicKey, rep
 					continue
 				}
 				position := chain.Position{Step: step}
-				if _, err := fmt.Sscanf(text, "%d/%d/", &position.Height, &position.Round); err != nil {
+				var block []byte
+				if _, err := fmt.Sscanf(text, "%d/%d/%s %X", &position.Height, &position.Round, new(string), &block); err != nil {
 					return fmt.Errorf("parse vote %.200q of consensus_state: %w", vote, err)
 				}
 				report.Shown.raise(key, position)
+				lock := lease.Polka{Position: position}
+				if copy(lock.Block[:], block); step == chain.StepPrecommit && lock.Block != [lease.FingerprintSize]byte{} {
+					report.Locks[key] = report.Locks[key].Merge(lock)
+				}
 			}
 		}
 	}

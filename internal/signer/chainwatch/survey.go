@@ -15,8 +15,9 @@ import (
 type VoteSurvey map[chain.PublicKey]keySurvey
 
 type keySurvey struct {
-	// shown is the highest vote in any inspection.
+	// shown is the highest vote in any inspection, and lock the highest precommit for a block.
 	shown chain.Position
+	lock  lease.Polka
 	// states are those of the last inspection, or nil if a node did not show its votes.
 	states []nodeState
 }
@@ -33,20 +34,29 @@ func (s VoteSurvey) AddReports(reports []Report, key chain.PublicKey, height int
 			shown.raise(key, position)
 		}
 	}
+	var lock lease.Polka
+	addEarlierLock := func(earlierLock lease.Polka) {
+		if earlierLock.Position.Height == height+1 {
+			lock = lock.Merge(earlierLock)
+		}
+	}
 	addEarlierVote(earlier.shown)
+	addEarlierLock(earlier.lock)
 	for _, report := range reports {
 		shown.raise(key, report.Shown[key])
 		addEarlierVote(report.EarlierShown[key])
+		lock = lock.Merge(report.Locks[key])
+		addEarlierLock(report.EarlierLocks[key])
 	}
 	states, err := listNodeStates(reports, key, height)
-	s[key] = keySurvey{shown[key], states}
+	s[key] = keySurvey{shown[key], lock, states}
 	for _, state := range states {
 		if !slices.Contains(earlier.states, state) {
 			err = fmt.Errorf("the node of RPC %s has only just reached step %s: repeat the command once it stays there",
 				state.address, state.progress)
 		}
 	}
-	return lease.Halt{Height: height, Shown: shown[key], CoversEveryNode: err == nil}, err
+	return lease.Halt{Height: height, Shown: shown[key], ShownLock: lock, CoversEveryNode: err == nil}, err
 }
 
 // listNodeStates fails unless every node of key and every reference RPC shows its votes after block height. A node that

@@ -59,6 +59,7 @@ type Watcher struct {
 	// dueVote and shown are the highest of any report, so they outlast a restart of the node.
 	dueVote           chain.Position
 	shown             Positions
+	locks             Locks
 	polka             lease.Polka
 	earlierPrecommits earlierPrecommits
 }
@@ -67,7 +68,7 @@ type Watcher struct {
 func NewWatcher(config Config) *Watcher {
 	return &Watcher{
 		config: config, verifier: newVerifier(), endpoints: map[Source]*endpoint{}, shown: Positions{},
-		earlierPrecommits: earlierPrecommits{},
+		earlierPrecommits: earlierPrecommits{}, locks: Locks{},
 	}
 }
 

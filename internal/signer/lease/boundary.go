@@ -58,6 +58,8 @@ type Boundary struct {
 	// Votes, in ascending position and followed by zero values, may still be signed. A stock node cannot skip a vote,
 	// so a chain that needs one of these would otherwise stay halted.
 	Votes [RecentVoteCount]chain.Message `json:"votes,omitzero"`
+	// ShownLock is that of the Halt.
+	ShownLock Polka `json:"shown_lock,omitzero"`
 }
 
 func (b Boundary) countVotes() int {
@@ -66,6 +68,8 @@ func (b Boundary) countVotes() int {
 
 // merge prefers the higher mark, and then more votes.
 func (b Boundary) merge(other Boundary) Boundary {
+	b.ShownLock = b.ShownLock.Merge(other.ShownLock)
+	other.ShownLock = b.ShownLock
 	if b != other && cmp.Or(other.HighWaterMark.Compare(b.HighWaterMark), other.countVotes()-b.countVotes()) > 0 {
 		return other
 	}

@@ -16,6 +16,14 @@ type Polka struct {
 	Block    [FingerprintSize]byte
 }
 
+// Merge returns the later of two polkas.
+func (p Polka) Merge(other Polka) Polka {
+	if other.Position.Compare(p.Position) > 0 {
+		return other
+	}
+	return p
+}
+
 // NodeLocks has the last request to precommit a block on each of the connections that have made one most recently, the
 // oldest first. A request counts only for its own connection: on the next one, the node may have lost its data.
 type NodeLocks [8]NodeRequest

@@ -23,6 +23,8 @@ type Halt struct {
 	Height int64 `json:"height"`
 	// Shown is the position of the key's highest vote that any RPC shows.
 	Shown chain.Position `json:"shown,omitzero"`
+	// ShownLock stands for the key's last precommit for a block that any RPC shows. The logs may have lost its lock.
+	ShownLock Polka `json:"shown_lock,omitzero"`
 	// CoversEveryNode means that each of the key's nodes has shown its votes. Only they reveal a silent rollback.
 	CoversEveryNode bool `json:"covers_every_node,omitempty"`
 }
@@ -55,6 +57,7 @@ func (h *Holder) ObserveHalt(halt Halt) {
 		if votes := message.NodeVotes; votes.CoversEveryNode && votes.Height == halt.Height {
 			isUnread[index] = false
 			halt.Shown = getLater(halt.Shown, votes.Shown)
+			halt.ShownLock = halt.ShownLock.Merge(votes.ShownLock)
 		}
 	}
 	halt.CoversEveryNode = isUnread == [maxReplicas]bool{}
@@ -145,6 +148,9 @@ func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 	case !halt.CoversEveryNode:
 		h.freedHeight = view.Height + 1
 		return ErrNodeVotesUnknown
+	}
+	if halt.ShownLock.Position.Height == view.Height+1 {
+		boundary.ShownLock = halt.ShownLock
 	}
 	// The next commit may hold a precommit of an earlier epoch.
 	stop := h.terms.Stop.merge(Stop{ClearedHeight: view.Height + 1})

@@ -145,8 +145,8 @@ func (h ProtectionState) Merge(other ProtectionState) ProtectionState {
 	}
 	if other.Lock.IsAbove(h.Lock) {
 		h.Lock = other.Lock
-	} else if !h.Lock.IsAbove(other.Lock) && other.Lock.Block != h.Lock.Block {
-		h.Lock.Block = chain.BlockID{}
+	} else if !h.Lock.IsAbove(other.Lock) {
+		h.Lock.Block = mergeLockedBlocks(h.Lock, other.Lock)
 	}
 	switch {
 	case other.FencedRounds.Height > h.FencedRounds.Height:

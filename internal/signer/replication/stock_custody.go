@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -100,7 +101,8 @@ func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 		status.Fence = r.describeMissingProof(key, key.GetLatestGroup())
 	}
 	if status.Fence == nil {
-		status.Fence = key.describeWithheldPrevote(status.Lease.View.Height)
+		height := status.Lease.View.Height
+		status.Fence = cmp.Or(key.describeWithheldPrevote(height), key.describePartialLock(height))
 	}
 }
 

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"fmt"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -33,7 +35,7 @@ func (k *keyState) getStockLock(position chain.Position) protocol.Lock {
 
 func (k *keyState) breaksLock(request *protocol.AcceptRequest, lock protocol.Lock) bool {
 	return request.Step == chain.StepPrevote && lock.Height == request.Height && request.Round > 0 &&
-		lock.Block.Hash != request.Block.Hash &&
+		!lock.MatchesBlock(request.Block.Hash) &&
 		!k.holder.MayIgnoreLock(request.StockNode, request.Position, lock.Round, lock.Block.Hash)
 }
 
@@ -52,6 +54,27 @@ func (q *request) getKnownLockRound() int32 {
 		return lock.Round
 	}
 	return -1
+}
+
+// breaksPartialLock reports whether applyLock lacks the block ID that it would substitute.
+func (q *request) breaksPartialLock() bool {
+	lock := q.key.getStockLock(q.Position)
+	return lock.IsPartial() && lock.Round < q.Round && q.key.breaksLock(&q.AcceptRequest, lock)
+}
+
+// describePartialLock returns nil unless the key's next vote is above committedHeight, and has broken a partial lock.
+func (k *keyState) describePartialLock(committedHeight int64) *protocol.Fence {
+	prevote := k.partialLockRefusal
+	if prevote.Height <= committedHeight || prevote.Compare(k.GetHighWaterMark()) <= 0 {
+		return nil
+	}
+	return &protocol.Fence{
+		Missing: fmt.Sprintf("a request to prevote the block that the key has precommitted in round %d, whose ID its "+
+			"logs have lost", k.getStockLock(prevote).Round),
+		Remedy: "Connect the node to a peer that has that block, or restart the node that has precommitted it. If the " +
+			"chain stays halted, confirm that no node has committed the block, and move the key to a key file with " +
+			"`haltsafe key export`",
+	}
 }
 
 // applyLock returns the message to sign. A node that may not ignore the key's lock gets a prevote for the locked block.

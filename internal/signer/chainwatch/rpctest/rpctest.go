@@ -64,7 +64,7 @@ type Chain struct {
 	blocks                      []block
 	retainHeight                int64
 	step                        int
-	prevotes                    []string
+	prevotes, precommits        []string
 }
 
 // NewChain returns a chain without blocks.
@@ -90,6 +90,17 @@ func (c *Chain) SetPrevotes(keys ...chain.PublicKey) {
 		vote := cmttypes.Vote{Type: 1, Height: c.getNextHeight(), ValidatorAddress: address[:]}
 		c.prevotes = append(c.prevotes, vote.String())
 	}
+}
+
+// AddPrecommit adds one of key to the votes of the next height.
+func (c *Chain) AddPrecommit(key chain.PublicKey, round int32, block chain.BlockID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	address := key.Address()
+	vote := cmttypes.Vote{
+		Type: 2, Height: c.getNextHeight(), Round: round, BlockID: block.ToComet(), ValidatorAddress: address[:],
+	}
+	c.precommits = append(c.precommits, vote.String())
 }
 
 // SetPolka replaces the prevotes of the next height with one for block by each validator that signs every block.
@@ -233,7 +244,7 @@ func (c *Chain) encodeResult(method string, height int64, page int) ([]byte, err
 	case method == "consensus_state":
 		return json.Marshal(object{"round_state": object{
 			"height/round/step": fmt.Sprintf("%d/0/%d", c.getNextHeight(), max(c.step, proposeStep)),
-			"height_vote_set":   []object{{"prevotes": c.prevotes}},
+			"height_vote_set":   []object{{"prevotes": c.prevotes, "precommits": c.precommits}},
 		}})
 	}
 	return nil, fmt.Errorf("%s has no result for height %d", method, height)
