@@ -19,4 +19,8 @@ replica on 2c8fdea. In a halt, status says that the lock replaces a node's prevo
 **Cost:** A running node whose connection ends is bound by the lock until its next precommit for a block, as after a migration. If it
 asks for another prevote, it gets the locked one through its peer port.
 
+**Regression:** A model that checked the fix halted a chain on v1.0.1, by restarting the replica of a locked node whose peer port it could not
+reach. The substitute had closed the slot, so a restart of the node did not help. Such a node now gets a substitute only after a connection
+to that port has succeeded (`ClosedPeerPortKeepsLockedSlotOpen`). A port that accepts the connection and then refuses the peer must still be opened.
+
 **Rejected:** Revoking the attachment's exemption. The peers' messages would bring it back, and a replica that is down sees no connection end.

@@ -34,6 +34,7 @@ var leaseTests = map[string]func(*mockNetwork){
 	"UpgradeEndsOnlyStalePendingFloor":   upgradeWithPendingFloor,
 	"StandbyDoesNotPrevoteAgainstLock":   prevoteAgainstLock,
 	"RestartedNodeIsBoundByLock":         prevoteAfterNodeRestart,
+	"ClosedPeerPortKeepsLockedSlotOpen":  reconnectWithoutPeerPort,
 	"LaterPolkaEndsLockAfterMigration":   prevoteAfterLaterPolka,
 	"KeyWithoutRPCRefusesDistantHeights": requestDistantHeight,
 }
@@ -288,16 +289,33 @@ func (p *probe) requireExemptionAfterReplay(round int32) {
 }
 
 func prevoteAfterNodeRestart(n *mockNetwork) {
-	n.lockBlock()
+	n.startSigning()
+	// The first RPC server stands for the node's peer port.
+	addPeerPort := strings.NewReplacer(`"network"`,
+		`"listen_addr":"`+strings.TrimPrefix(n.rpcURL, "http://")+`","network"`)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(addPeerPort.Replace))
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
 	n.node.restartListener()
 	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, blockY), "the key has prevoted against its lock")
 	shell.WaitUntil(n.t, "the status explains the halt", func() bool {
 		text, _ := n.getStatus()
+		// The mock takes no vote as a peer, so the node learns of the substitute by asking again.
+		require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, blockY))
 		return strings.Contains(text, "the key prevotes its locked block")
 	})
 	// In a halt, the replica repeats the first connection's precommit every 5 s. That must not exempt the second.
 	time.Sleep(6 * time.Second)
 	n.node.requireExemptionAfterReplay(2)
+}
+
+func reconnectWithoutPeerPort(n *mockNetwork) {
+	n.lockBlock()
+	n.node.restartListener()
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, chain.BlockID{}))
+	n.waitForStatus("Restart the node")
+	n.node.restartListener()
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, chain.BlockID{}))
 }
 
 func prevoteAfterLaterPolka(n *mockNetwork) {

@@ -153,6 +153,19 @@ func TestMigrationCarriesNoRefusedPrevote(t *testing.T) {
 	require.Contains(t, n.Run(exportScript+"cluster/admin --abandon-lock 5; cat state.json"), "signature")
 }
 
+func TestAbandonedLockYieldsToCommittedBlock(t *testing.T) {
+	t.Parallel()
+	n := newProxiedNetwork(t)
+	standby, _ := n.missPrecommit(1, requestRivalPrevote)
+	n.startProxy(0)
+	n.startProxy(2)
+	n.requireFailure(exportScript+"cluster/admin", "add --abandon-lock 5")
+	n.createChain(n.getClusterStatus("cluster").Keys[0].PublicKey, 5)
+	n.attachValidator("cluster", "b", standby.address, "--rpc "+n.rpcURL)
+	n.Run(exportScript + "cluster/admin --abandon-lock 5")
+	require.NotContains(t, n.Run("cat state.json"), "signature")
+}
+
 func TestPeerProofCompletesNoRefusedPrevote(t *testing.T) {
 	t.Parallel()
 	n := newProxiedNetwork(t)

@@ -117,6 +117,12 @@ func (a *Admin) exportKeys(
 	defer unlock()
 	attempt := &exportAttempt{Admin: a, keys: keys, destination: destination, token: rand.Uint64() | 1}
 	attempt.abandonedHeight = abandonedHeight
+	if abandonedHeight > 0 {
+		reports, _ := a.inspectChain(ctx, keys[0].ChainID)
+		for _, report := range reports {
+			attempt.shownHeight = max(attempt.shownHeight, report.Height)
+		}
+	}
 	// Whatever can refuse the export is checked while the keys still sign.
 	if _, err := attempt.readExports(ctx); err != nil {
 		return nil, err
@@ -152,6 +158,8 @@ type exportAttempt struct {
 	token       uint64
 	// abandonedHeight is that of ExportKey.
 	abandonedHeight int64
+	// shownHeight is the RPCs' latest block, with abandonedHeight. A key that an earlier attempt has retired reads none.
+	shownHeight int64
 	// transfers is nil until the keys are retired. It is not stored, so no repetition can pass a lease on again.
 	transfers map[protocol.KeyID]*lease.Transfer
 }
@@ -267,7 +275,7 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 			if found && !isWithheld {
 				export.EarlierVotes = append(export.EarlierVotes, vote.Message)
 			}
-		case isWithheld && !mayNeedVote(statuses, slot.Height):
+		case isWithheld && (e.shownHeight >= slot.Height || !mayNeedVote(statuses, slot.Height)):
 			export.LastIssued = nil
 		case isWithheld && destination.IsZero() && e.abandonedHeight != slot.Height:
 			return nil, fmt.Errorf("the last vote of key %q, %v, is unsigned and conflicts with its lock on block %v. "+

@@ -84,3 +84,11 @@ func (e *lockEvidence) MayIgnoreLock(node uint64, prevote chain.Position, round 
 			round <= lock.Position.Round && lock.Position.Round < prevote.Round
 	})
 }
+
+// HasAttachmentLocked reports whether any connection of the attachment of node has asked to precommit a block at
+// height, in round or later.
+func (e *lockEvidence) HasAttachmentLocked(node uint64, height int64, round int32) bool {
+	return slices.ContainsFunc(e.nodeLocks[:], func(lock NodeRequest) bool {
+		return isSameAttachment(lock.Node, node) && lock.Position.Height == height && round <= lock.Position.Round
+	})
+}

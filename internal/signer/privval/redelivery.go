@@ -2,7 +2,11 @@ package privval
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
+	"math"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -41,7 +45,7 @@ func (l *link) redeliverVotes(ctx context.Context, nodeID uint64, refusals <-cha
 			})
 			refused = append(refused[max(0, len(refused)-maxRefusedVotes+1):], request)
 			// The lock may have replaced this prevote with one that no node has, and that a key file could not repeat.
-			if vote := request.GetVote(); vote.GetType() == cmtproto.PrevoteType && vote.Round > 0 {
+			if isLockablePrevote(request) {
 				delay = 0
 			}
 		case <-time.After(delay):
@@ -54,6 +58,25 @@ func (l *link) redeliverVotes(ctx context.Context, nodeID uint64, refusals <-cha
 	}
 }
 
+func isLockablePrevote(request *privvalproto.SignVoteRequest) bool {
+	return request.GetVote().GetType() == cmtproto.PrevoteType && request.Vote.Round > 0
+}
+
+// canDialPeerPort waits until the node has closed the connection, because it may allow only one for each IP address.
+func (l *link) canDialPeerPort(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, redeliveryInterval)
+	defer cancel()
+	socket, err := l.dialPeerPort(ctx, l.attachment.RPCAddress)
+	if err != nil {
+		return false
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	// No handshake message has this length prefix.
+	_, _ = socket.Write(binary.AppendUvarint(nil, math.MaxInt32))
+	_, _ = io.Copy(io.Discard, socket)
+	return true
+}
+
 // repeatRequests returns the requests whose slots still have no signature.
 func (l *link) repeatRequests(
 	ctx context.Context, nodeID uint64, requests []*privvalproto.SignVoteRequest,
@@ -62,6 +85,9 @@ func (l *link) repeatRequests(
 	defer cancel()
 	repeater := newRequester(l.config, l.attachment, l.requester.watcher)
 	repeater.nodeID = nodeID
+	if slices.ContainsFunc(requests, isLockablePrevote) {
+		repeater.reachesPeerPort = l.canDialPeerPort(ctx)
+	}
 	defer repeater.disconnect()
 	lastAnswer := l.requester.lastAnswer.Load()
 	var votes []cmtproto.Vote
@@ -73,6 +99,9 @@ func (l *link) repeatRequests(
 		} else {
 			unsigned = append(unsigned, request)
 		}
+	}
+	if replaced := repeater.replacedPrevote.Load(); replaced != nil {
+		l.requester.replacedPrevote.Store(replaced)
 	}
 	if len(votes) == 0 {
 		return unsigned
@@ -140,12 +169,16 @@ func (l *link) relayVote(ctx context.Context, request *privvalproto.SignVoteRequ
 	sends.Wait()
 }
 
-func (l *link) sendVotes(ctx context.Context, rpcAddress string, votes []cmtproto.Vote) error {
+func (l *link) dialPeerPort(ctx context.Context, rpcAddress string) (net.Conn, error) {
 	address, err := chainwatch.FetchPeerAddress(ctx, rpcAddress)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	socket, err := dial.Connect(ctx, l.config.Network, address)
+	return dial.Connect(ctx, l.config.Network, address)
+}
+
+func (l *link) sendVotes(ctx context.Context, rpcAddress string, votes []cmtproto.Vote) error {
+	socket, err := l.dialPeerPort(ctx, rpcAddress)
 	if err != nil {
 		return err
 	}

@@ -35,9 +35,10 @@ type requester struct {
 	rpcAddress string
 	key        protocol.Key
 	// nodeID lets the replicas tell the active node from a passive one, and a locked node from one without its data.
-	nodeID        uint64
-	replies       chan *protocol.VoteReply
-	lastRequestID uint64
+	nodeID          uint64
+	reachesPeerPort bool
+	replies         chan *protocol.VoteReply
+	lastRequestID   uint64
 	// lastHeight was first requested at lastHeightTime. heightPolled is closed when an RPC has been read since.
 	lastHeight     int64
 	lastHeightTime time.Time
@@ -120,6 +121,7 @@ func (r *requester) requestSignature(
 	frame := &protocol.NodeFrame{Key: r.key.ID(), Requests: []protocol.VoteRequest{
 		{ID: r.lastRequestID, AcceptRequest: proposition, ExtensionSignBytes: extensionSignBytes},
 	}}
+	frame.Requests[0].ReachesPeerPort = r.reachesPeerPort
 	resend := time.NewTicker(resendInterval)
 	defer resend.Stop()
 	for {

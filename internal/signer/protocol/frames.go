@@ -60,6 +60,8 @@ type VoteRequest struct {
 	AcceptRequest
 	// ExtensionSignBytes are signed together with a stock precommit. They are not recorded.
 	ExtensionSignBytes []byte
+	// ReachesPeerPort means that the local front end can give a stock node another vote than the requested one.
+	ReachesPeerPort bool
 }
 
 // VoteReply answers a VoteRequest. With ID zero it returns an issued signature for a Read.

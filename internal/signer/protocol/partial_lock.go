@@ -25,13 +25,19 @@ func (l Lock) MatchesBlock(hash chain.Hash) bool {
 	return l.Block.Hash == hash || l.IsPartial() && bytes.HasPrefix(hash[:], l.Block.Hash[:lease.FingerprintSize])
 }
 
-// mergeLockedBlocks returns the block of two locks of one round, or nil if they disagree.
+// mergeLockedBlocks returns the block of two locks of one round, or nil if they disagree. The times of a stock key's
+// locks are those of its nodes' requests, and so differ after a split slot.
 func mergeLockedBlocks(first, second Lock) chain.BlockID {
 	switch {
-	case first.Block == second.Block || first.IsPartial() && first.MatchesBlock(second.Block.Hash):
+	case first.IsPartial() && first.MatchesBlock(second.Block.Hash):
 		return second.Block
 	case second.IsPartial() && second.MatchesBlock(first.Block.Hash):
 		return first.Block
 	}
-	return chain.BlockID{}
+	earlierTime := min(first.Block.Time, second.Block.Time)
+	first.Block.Time, second.Block.Time = earlierTime, earlierTime
+	if first.Block != second.Block {
+		return chain.BlockID{}
+	}
+	return first.Block
 }

@@ -52,8 +52,8 @@ func (r stockPolicy) admitRequest(request *request) bool {
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
 	case decision.Verdict != lease.VerdictSign:
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: decision.Reason})
-	case request.breaksPartialLock():
-		request.key.partialLockRefusal = request.Position
+	case request.lacksSubstitute():
+		request.key.refusedPrevote = request.Position
 		r.refuseRequest(request,
 			protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: "the key has precommitted another block"})
 	case r.now < request.getTakeoverTime() && !decision.IsElectionVote:

@@ -46,8 +46,8 @@ type stockKeyState struct {
 	peerLock protocol.Lock
 	// joinLocks has, by replica index, the lock in the last reply to a Join.
 	joinLocks [protocol.MaxReplicas]protocol.Lock
-	// partialLockRefusal is the last prevote that has broken a partial lock.
-	partialLockRefusal chain.Position
+	// refusedPrevote is the last one that has broken the lock, and had no substitute.
+	refusedPrevote chain.Position
 	// deferred holds the requests of the passive nodes.
 	deferred []*request
 }

@@ -56,21 +56,25 @@ func (q *request) getKnownLockRound() int32 {
 	return -1
 }
 
-// breaksPartialLock reports whether applyLock lacks the block ID that it would substitute.
-func (q *request) breaksPartialLock() bool {
+// lacksSubstitute reports whether the request breaks the lock, and must be refused in place of applyLock. A partial
+// lock has no block ID. And a node that may still be locked asks for the same vote after its restart, so a substitute
+// that cannot be delivered would close the slot for good.
+func (q *request) lacksSubstitute() bool {
 	lock := q.key.getStockLock(q.Position)
-	return lock.IsPartial() && lock.Round < q.Round && q.key.breaksLock(&q.AcceptRequest, lock)
+	return lock.Round < q.Round && q.key.breaksLock(&q.AcceptRequest, lock) &&
+		(lock.IsPartial() || !q.ReachesPeerPort && q.key.holder.HasAttachmentLocked(q.StockNode, q.Height, lock.Round))
 }
 
 // describePartialLock returns nil unless the key's next vote is above committedHeight, and has broken a partial lock.
 func (k *keyState) describePartialLock(committedHeight int64) *protocol.Fence {
-	prevote := k.partialLockRefusal
-	if prevote.Height <= committedHeight || prevote.Compare(k.GetHighWaterMark()) <= 0 {
+	prevote := k.refusedPrevote
+	lock := k.getStockLock(prevote)
+	if !lock.IsPartial() || prevote.Height <= committedHeight || prevote.Compare(k.GetHighWaterMark()) <= 0 {
 		return nil
 	}
 	return &protocol.Fence{
 		Missing: fmt.Sprintf("a request to prevote the block that the key has precommitted in round %d, whose ID its "+
-			"logs have lost", k.getStockLock(prevote).Round),
+			"logs have lost", lock.Round),
 		Remedy: "Connect the node to a peer that has that block, or restart the node that has precommitted it. If the " +
 			"chain stays halted, confirm that no node has committed the block, and move the key to a key file with " +
 			"`haltsafe key export`",
