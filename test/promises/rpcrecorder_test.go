@@ -42,11 +42,9 @@ func repeatUntilDone(ctx context.Context, step func(context.Context)) {
 
 func drawElement[Element any](elements []Element) Element { return elements[rand.IntN(len(elements))] }
 
-// recordQueries reads a node's status, a balance, its new blocks and one of its old blocks in a loop.
-func (r *record) recordQueries(ctx context.Context, node endpoint, accounts []*client.Key) {
-	nextHeight := int64(1)
+// recordStatuses has its own loop, so that slow answers to other queries leave no halt without samples.
+func (r *record) recordStatuses(ctx context.Context, node endpoint) {
 	repeatUntilDone(ctx, func(ctx context.Context) {
-		r.recordBalance(ctx, node, drawElement(accounts).Address())
 		start := time.Now()
 		status, err := node.status.GetStatus(ctx)
 		if err != nil || status.SyncInfo.LatestBlockHeight == 0 {
@@ -60,6 +58,19 @@ func (r *record) recordQueries(ctx context.Context, node endpoint, accounts []*c
 			})
 			r.commits = append(r.commits, commitAnswer{node.name, info.LatestBlockHeight, info.LatestBlockHash.String()})
 		})
+	})
+}
+
+// recordQueries reads a balance, a node's new blocks and one of its old blocks in a loop.
+func (r *record) recordQueries(ctx context.Context, node endpoint, accounts []*client.Key) {
+	nextHeight := int64(1)
+	repeatUntilDone(ctx, func(ctx context.Context) {
+		r.recordBalance(ctx, node, drawElement(accounts).Address())
+		status, err := node.status.GetStatus(ctx)
+		if err != nil {
+			return
+		}
+		info := status.SyncInfo
 		for nextHeight = max(nextHeight, info.EarliestBlockHeight); nextHeight <= info.LatestBlockHeight && r.recordBlock(ctx,
 			node, nextHeight); nextHeight++ {
 			r.recordBlock(ctx, node, 1+rand.Int64N(nextHeight))

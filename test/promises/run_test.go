@@ -91,6 +91,7 @@ func startRun(t *testing.T) *run {
 	startWriter, run.stopWriters = newTaskGroup(t)
 	startWriter(network.RunLoad)
 	for _, node := range nodes {
+		startReader(func(ctx context.Context) error { record.recordStatuses(ctx, node); return nil })
 		startReader(func(ctx context.Context) error { record.recordQueries(ctx, node, accounts); return nil })
 	}
 	for _, sender := range accounts {
