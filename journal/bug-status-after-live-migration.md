@@ -10,3 +10,6 @@
 heights of its mark.
 
 **Test:** `TestKeyIsSigningBeforeFirstVoteAfterMigration`.
+
+A later run was critical because the witness had replied at that claim's first height, and the key holders just before it. That now counts as a
+migration in progress (`TestTargetReportsNoOutageWhileOnlyWitnessIsAtFirstHeight`). Neither fix has a cost.

@@ -18,6 +18,8 @@ type custody struct {
 	isSignedAway bool
 	// arrivalHeight is the first of the latest claim, if that has brought a validator's key from another cluster.
 	arrivalHeight int64
+	// waitingMemberCount counts the replicas that are fenced only until the latest claim takes effect.
+	waitingMemberCount int
 }
 
 func readCustody(clusterID chain.Hash, statuses []*protocol.KeyStatus) (result custody) {
@@ -25,6 +27,9 @@ func readCustody(clusterID chain.Hash, statuses []*protocol.KeyStatus) (result c
 	for _, status := range statuses {
 		isForeign := func(claim *chain.Claim) bool { return claim != nil && claim.ClusterID != clusterID && !status.TakeOver }
 		if status.Fence != nil {
+			if status.Height < status.Claims.EffectiveHeight && status.GetGroup(status.Claims.Latest.GetSequence()).Member {
+				result.waitingMemberCount++
+			}
 			result.isRetired = result.isRetired || status.Retired && !status.TakeOver
 			result.isInForceElsewhere = result.isInForceElsewhere || isForeign(status.Claims.GetInForce(status.Height))
 		}

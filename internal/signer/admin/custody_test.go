@@ -94,3 +94,24 @@ func TestReplicaThatAwaitsPendingClaimsIsReported(t *testing.T) {
 	require.Equal(t, protocol.StateRestored, report.State)
 	require.Contains(t, diagnoseKey(report)[0].Summary, "counts as restored on a,")
 }
+
+func TestTargetReportsNoOutageWhileOnlyWitnessIsAtFirstHeight(t *testing.T) {
+	for _, test := range []struct {
+		witnessHeight int64
+		isMember      bool
+		expected      Severity
+	}{{100, true, SeverityNotice}, {100, false, SeverityCritical}, {102, true, SeverityCritical}} {
+		report := reportKey(func(status *protocol.KeyStatus) {
+			setForeignClaim(status)
+			status.Power, status.Height = 1, 99
+			status.Groups = []protocol.GroupStatus{{Sequence: 2, Member: test.isMember}}
+			status.Claims = chain.ClaimEntry{
+				Previous: status.Claims.Latest, Latest: &chain.Claim{Sequence: 2}, EffectiveHeight: 100,
+			}
+			if status.Replica.Index == 2 {
+				status.Height, status.Fence = test.witnessHeight, nil
+			}
+		})
+		require.Equal(t, test.expected, diagnoseKey(report)[0].Severity, "%+v", test)
+	}
+}

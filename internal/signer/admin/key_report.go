@@ -143,8 +143,11 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	// An unfenced witness signs together with a key holder, even if that is unreachable from here.
 	report.CanSign = holderCount > 0 || isWitnessUnfenced && !hasEveryHolder && isEveryHolderFenced && !isGone
 	report.isSignedAway = custody.isSignedAway
-	report.isAboutToArrive = custody.isArriving && chainHeight < custody.arrivalHeight && !custody.hasHandover &&
-		!report.Halted && report.NodeCount > 0
+	// The replies can be from both sides of the first height.
+	isCrossing := chainHeight <= custody.arrivalHeight+1 && custody.waitingMemberCount > 0 &&
+		custody.waitingMemberCount == len(report.Fences)
+	report.isAboutToArrive = custody.isArriving && (chainHeight < custody.arrivalHeight || isCrossing) &&
+		!custody.hasHandover && !report.Halted && report.NodeCount > 0
 	report.hasJustArrived = custody.arrivalHeight > 0 && chainHeight <= custody.arrivalHeight+maxMarkLag
 	report.Signing = report.CanSign && report.NodeCount > 0 &&
 		(chainHeight <= markHeight+markLagLimit || report.hasJustArrived)
