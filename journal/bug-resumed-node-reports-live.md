@@ -12,4 +12,7 @@ the last new decision, so the node's own clock cancels out. The node then report
 **Tests.** `TestNodeThatDecidesLastBlockLateReportsItsAge` through the binary, `TestLateBlockWithoutRecentQuorumIsNotServedAsLatest` and `TestLateDecisionIsDatedByItsBlockDespiteWrongWallClock`.
 
 **Cost.** A block that was proposed before a halt and commits after it shows as `slow` until the next one. A proposer's wrong clock shifts the reported age
-of its block at late nodes. Without a quorum, a node refuses up to 4 s sooner.
+of its block at late nodes. Without a quorum, a node refuses up to 2.5 s sooner.
+
+A second model found that the first fix missed a pause between deciding and applying a block. A new block is now dated at most 0.5 s after its decision
+(`TestPauseAfterDecisionCountsTowardCommitAge`).

@@ -26,7 +26,8 @@ func (d *Driver) EstimateCommitAge(now time.Duration, wallTime time.Time, block 
 // recent quorum the chain is neither live nor slow.
 func (d *Driver) ApplyCommitAge(now time.Duration, status Status, age time.Duration) Status {
 	status.SinceCommit = max(status.SinceCommit, age)
-	isOverdue := min(age, now-d.gate.quorumTime) > d.halt.getTimeout() && !d.gate.isOpen(now, d.halt.interval)
+	// The margin keeps an ordinary delay from causing refusals just before the report of a halt.
+	isOverdue := min(age-expiryMargin, now-d.gate.quorumTime) > d.halt.getTimeout() && !d.gate.isOpen(now, d.halt.interval)
 	status.IsCatchingUp = status.IsCatchingUp || isOverdue && !status.IsHalted
 	return status
 }

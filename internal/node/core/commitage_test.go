@@ -45,7 +45,18 @@ func TestLateBlockWithoutRecentQuorumIsNotServedAsLatest(t *testing.T) {
 	n.startHeightAfter(firstHeight + 1)
 	n.advanceTime(3 * time.Second)
 	require.False(t, n.driver.ApplyCommitAge(n.now, n.getStatus(), 3*time.Second).IsCatchingUp)
-	require.True(t, n.driver.ApplyCommitAge(n.now, n.getStatus(), 5*time.Second).IsCatchingUp)
+	require.True(t, n.driver.ApplyCommitAge(n.now, n.getStatus(), 6*time.Second).IsCatchingUp)
 	n.receiveStatements(4, 0, newStatementAt(firstHeight+1))
-	require.Equal(t, Status{SinceCommit: 5 * time.Second}, n.driver.ApplyCommitAge(n.now, n.getStatus(), 5*time.Second))
+	require.Equal(t, Status{SinceCommit: 6 * time.Second}, n.driver.ApplyCommitAge(n.now, n.getStatus(), 6*time.Second))
+}
+
+func TestPauseAfterDecisionCountsTowardCommitAge(t *testing.T) {
+	n := startConfirmedNode()
+	for _, pauseDuration := range []time.Duration{0, 10 * time.Second} {
+		n.advanceTime(time.Second)
+		n.receivePrecommits()
+		n.now += pauseDuration
+		n.startHeightAfter(n.commitHeight)
+	}
+	require.Greater(t, n.driver.EstimateCommitAge(n.now, time.Time{}, n.State.LastBlockID), 9*time.Second)
 }

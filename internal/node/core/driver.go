@@ -55,8 +55,8 @@ type Driver struct {
 	isLagging bool
 	// deferredCommit is the decision that waits at the gate, or nil.
 	deferredCommit *chain.VoteGroup
-	// hasNewDecision is set once the node has decided the current height together with the network.
-	hasNewDecision bool
+	// newDecisionTime is when the node decided the current height together with the network, or zero.
+	newDecisionTime time.Duration
 	// blockTimeOffset is the time of the last such commit minus that of its block, or nil. It serves reports only.
 	blockTimeOffset *time.Duration
 
@@ -126,8 +126,8 @@ func (d *Driver) startHeight(event StartHeight) {
 	if d.state != nil {
 		d.awaitsQuorum = !d.IsCommitRecent(d.now)
 		d.halt.observeCommit(d.now)
-		if d.hasNewDecision && state.Height == d.state.Height+1 {
-			d.blockTimeOffset = new(d.now - time.Duration(state.LastBlockID.Time))
+		if d.newDecisionTime != 0 && state.Height == d.state.Height+1 {
+			d.blockTimeOffset = new(min(d.now, d.newDecisionTime+commitSkew) - time.Duration(state.LastBlockID.Time))
 		}
 		blockDuration := time.Duration(state.LastBlockID.Time - d.state.LastBlockID.Time)
 		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.gate.takeCredit(blockDuration, d.halt.interval))
@@ -140,7 +140,7 @@ func (d *Driver) startHeight(event StartHeight) {
 	}
 	d.state = state
 	d.setCondition(event.Condition)
-	d.deferredCommit, d.hasNewDecision = nil, false
+	d.deferredCommit, d.newDecisionTime = nil, 0
 	d.statements.removeFormerValidators(state)
 	d.evaluateStatements()
 	d.scheduleTick()
@@ -193,7 +193,9 @@ func (d *Driver) evaluateStatements() {
 		d.freshness.confirmState(d.state, d.statements)
 	}
 	if d.deferredCommit != nil && d.MayCommit(d.now, d.state) {
-		d.hasNewDecision = d.isDecisionNew()
+		if d.isDecisionNew() {
+			d.newDecisionTime = d.now
+		}
 		d.emitEffect(Commit{Commit: d.deferredCommit})
 		d.deferredCommit = nil
 	}
