@@ -44,17 +44,23 @@ func newSignerBackupCommand() *cobra.Command {
 }
 
 func newSignerRestoreCommand() *cobra.Command {
-	var homePath string
+	var homePath, registryPath string
 	command := &cobra.Command{
 		Use:     "restore ARCHIVE",
 		Short:   "Create a home from a backup",
 		Example: "  haltsafe signer restore a.backup --home cluster/a",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			return home.RestoreBackup(arguments[0], homePath, newSignerOptions(false).ReadSecret)
+			readSecret := newSignerOptions(false).ReadSecret
+			if registryPath != "" {
+				return home.RestoreBackupWithRegistry(arguments[0], homePath, registryPath, readSecret)
+			}
+			return home.RestoreBackup(arguments[0], homePath, readSecret)
 		},
 	}
 	addRequiredFlag(command, &homePath, "home", "directory to create; it must be missing or empty")
+	command.Flags().StringVar(&registryPath, "registry", "",
+		"the admin home's present "+home.RegistryFile+", for a replica that has changed its genesis")
 	return command
 }
 

@@ -19,16 +19,25 @@ func stopChainForReset(t *testing.T) (d *deployment, lastHeight int64) {
 	d.startCluster("next", "a")
 	d.waitForHeight(40)
 	d.replaceGenesis()
-	for _, signature := range d.readSignatures("outside") {
+	lastHeight = d.getLastSignedHeight("outside")
+	d.resetOutsider()
+	return d, lastHeight
+}
+
+func (d *deployment) getLastSignedHeight(cluster string) (lastHeight int64) {
+	for _, signature := range d.readSignatures(cluster) {
 		lastHeight = max(lastHeight, signature.Message.Height)
 	}
+	return lastHeight
+}
+
+func (d *deployment) resetOutsider() {
 	// The outsider's key must start the chain again, so it forgets its record.
 	d.stop("outside/a")
 	d.Run("rm -r outside/a/data *.outside")
 	d.start("outside/a")
 	d.Run(pinReset + "outside/admin --former-height 0")
 	d.waitForOutput("haltsafe signer confirm-launch --home outside/admin --genesis genesis.json", "can start")
-	return d, lastHeight
 }
 
 func (d *deployment) requireSafeSigningAfterReset(flags ...string) {

@@ -228,11 +228,23 @@ func ReadBackup(archivePath string, readSecret SecretReader) (Backup, error) {
 
 // RestoreBackup creates a home from the output of WriteBackup. homePath must pass CheckEmpty.
 func RestoreBackup(archivePath, homePath string, readSecret SecretReader) error {
+	return restoreBackup(archivePath, homePath, readSecret, Backup.checkHasNoReset)
+}
+
+// RestoreBackupWithRegistry also merges the cluster's current registry, and so accepts a backup that records a reset.
+func RestoreBackupWithRegistry(archivePath, homePath, registryPath string, readSecret SecretReader) error {
+	return restoreBackup(archivePath, homePath, readSecret, func(b Backup) error { return b.mergeRegistry(registryPath) })
+}
+
+func restoreBackup(archivePath, homePath string, readSecret SecretReader, prepareBackup func(Backup) error) error {
 	if err := CheckEmpty(homePath); err != nil {
 		return err
 	}
 	backup, err := ReadBackup(archivePath, readSecret)
 	if err != nil {
+		return err
+	}
+	if err := prepareBackup(backup); err != nil {
 		return err
 	}
 	if err := beginHome(homePath); err != nil {

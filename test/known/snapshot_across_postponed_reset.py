@@ -1,6 +1,6 @@
-"""Replicas are backed up after the pin of a reset. The reset is undone, happens 40 blocks later, and the replicas are restored.
+"""The replicas' homes are copied after the pin of a reset. The reset is undone, happens 40 blocks later, and the copies are put back.
 
-CONTROL=1 takes the backups after the final pin.
+CONTROL=1 takes the copies after the final pin.
 """
 from harness.native import *
 
@@ -19,20 +19,20 @@ def check_marks():
         print_log(main.run_admin("signer", "pin", "--genesis", path, "--stop-signing", *flags).stdout)
         main.run_admin("signer", "status", "--wait", "3s", check=False)
 
-    def create_backups():
+    def create_snapshots():
         for replica in main.replicas:
-            run_haltsafe("signer", "backup", "--home", replica.home, "--output", f"{replica.name}.backup")
+            shutil.copytree(replica.home, f"{replica.name}.snapshot", ignore=shutil.ignore_patterns(".*"))
 
     pin_genesis("genesis.json")
     if not IS_CONTROL:
-        create_backups()
+        create_snapshots()
     pin_genesis("former.json")
     network.start_chain(height=65)
     former_height = network.get_height() + 2
     stop_services(network.list_nodes(), signal.SIGTERM)
     pin_genesis("genesis.json", "--former-height", former_height)
     if IS_CONTROL:
-        create_backups()
+        create_snapshots()
     successor.run_admin("signer", "pin", "--genesis", "genesis.json")
     del network.nodes["first"]
     shutil.rmtree("validator/data")
@@ -42,7 +42,7 @@ def check_marks():
     stop_services(main.replicas, signal.SIGTERM)
     for replica in main.replicas:
         os.rename(replica.home, f"lost-{replica.name}")
-        run_haltsafe("signer", "restore", f"{replica.name}.backup", "--home", replica.home)
+        os.rename(f"{replica.name}.snapshot", replica.home)
     start_services(main.replicas)
     require_within(lambda: network.get_height() > former_height + 10, 90, "the former chain's height")
     silent_keys = network.wait_for_signatures(["validator"], 10)
