@@ -19,6 +19,7 @@ func TestLocksOfOneStockPrecommitKeepTheirBlock(t *testing.T) {
 		Position: chain.Position{Height: 5}, Block: [lease.FingerprintSize]byte(lock.Block.Hash[:]),
 	})
 	for name, locks := range map[string][3]protocol.Lock{
+		"no shown precommit":      {{}, protocol.NewPartialLock(lease.Polka{}), {}},
 		"two timestamps":          {lock, laterLock, lock},
 		"prefix of the block":     {lock, partialLock, lock},
 		"prefix of another block": {otherLock, partialLock, {Height: 5}},

@@ -170,9 +170,7 @@ func (e Resumed) apply(k *KeyState) error {
 			k.record.merge(protocol.ProtectionState{Lock: lock})
 		}
 	}
-	if shown := e.Boundary.ShownLock; shown != (lease.Polka{}) {
-		k.record.merge(protocol.ProtectionState{Lock: protocol.NewPartialLock(shown)})
-	}
+	k.record.merge(protocol.ProtectionState{Lock: protocol.NewPartialLock(e.Boundary.ShownLock)})
 	k.latest.raiseEpochMark(e.Boundary.HighWaterMark)
 	k.save()
 	return nil
