@@ -19,4 +19,3 @@ stake has moved. A storage two blocks after the retirement needs the source's co
 header per height, without a bound.
 
 **Related:** [A receipt named no height](bug-receipt-without-height.md).
-the first storage proof uses the lower height, but one without it cannot. A fix needs the height in the signed receipt, which released sources could not verify.
