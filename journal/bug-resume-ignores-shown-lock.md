@@ -12,7 +12,7 @@ is partial: it recognizes its block, and yields to the full lock of the same pre
 
 **Tests:** `test/stock` `TestMockChain`: `ResumeKeepsShownLock`, `ShownLockKeepsLoggedBlock`.
 
-**Cost:** A partial lock cannot substitute a prevote, so it refuses. A chain that needs the vote waits for a node that is exempt or asks for that
+**Cost:** A partial lock cannot substitute a prevote, so it refuses. A chain that needs the vote [waits](bug-partial-lock-halts-chain.md) for a node that is exempt or asks for that
 block, or for a move to a key file.
 
 **Rejected:** Prevoting nil instead. Up to v0.38 a polka for nil unlocks an exempt node.

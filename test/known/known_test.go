@@ -59,6 +59,8 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_refused_prevote.py":         {symptom: `the key has no prevote in round 1`, isRace: true},
 	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
 	"stock_lock_in_upgrade.py":         {symptom: `the key has prevoted against its lock`},
+	"stock_partial_lock.py":            {symptom: `no block within 30 s of the refused prevote`, isRace: true},
+	"stock_restart_in_lock.py":         {symptom: `no block within 30 s of the refused prevote`, isRace: true},
 	"stock_partitioned_upgrade.py":     {symptom: `is_stopped=True without another signer`, isRace: true},
 	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
@@ -69,10 +71,12 @@ var expectedFailures = map[string]expectedFailure{
 func TestKnownIssuesShow(t *testing.T) {
 	binDirectory := t.TempDir()
 	require.NoError(t, os.Symlink(testnettest.BuildBinary(t), filepath.Join(binDirectory, "haltsafe")))
-	cometBFT, err := filepath.Abs("../../.tools/cometbft/v0.38.27/cometbft")
-	require.NoError(t, err)
-	require.FileExists(t, cometBFT, "run test/stock/install.sh")
-	require.NoError(t, os.Symlink(cometBFT, filepath.Join(binDirectory, "cometbft")))
+	for name, version := range map[string]string{"cometbft": "v0.38.27", "cometbft-v1.0.1": "v1.0.1"} {
+		cometBFT, err := filepath.Abs(filepath.Join("../../.tools/cometbft", version, "cometbft"))
+		require.NoError(t, err)
+		require.FileExists(t, cometBFT, "run test/stock/install.sh")
+		require.NoError(t, os.Symlink(cometBFT, filepath.Join(binDirectory, name)))
+	}
 	for _, release := range []string{"229d78f", "2c8fdea"} {
 		output, err := exec.Command("bash", "-euo", "pipefail", "-c",
 			`git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -trimpath -o "$2/$0" ./cmd/haltsafe`,

@@ -1,0 +1,35 @@
+"""The key's locked node is reset and its replicas are restored. The resume takes a partial lock from the node's RPC.
+
+That lock refuses the nil prevote that the chain needs. CONTROL=1 keeps the replicas' logs.
+"""
+from harness.locked_chain import *
+
+
+def check_partial_lock():
+    cluster = Cluster()
+    public_key = cluster.generate_key()
+    if not (nodes := start_locked_chain(cluster, public_key, "cometbft")):
+        return True, "the key did not lock alone"
+    proposer, primary = nodes
+    end_partition(PRIMARY_PARTITION)
+    require_within(lambda: has_vote(proposer, public_key, (1, 0, PRECOMMIT)), 120, "the precommit at the proposer")
+    primary.stop()
+    cluster.kill_replicas("abw")
+    run_program("cometbft", "unsafe-reset-all", "--home", primary.home)
+    for replica in "" if IS_CONTROL else "abw":
+        run_program("haltsafe", "signer", "backup", "--home", f"main/{replica}", "--output", f"{replica}.backup")
+        shutil.rmtree(f"main/{replica}")
+        run_program("haltsafe", "signer", "restore", f"{replica}.backup", "--home", f"main/{replica}")
+    cluster.start_replicas("abw")
+    primary.start(proposer)
+    if not wait_until(lambda: has_vote(primary, public_key, (1, 0, PRECOMMIT)), 60):
+        return True, "the node's RPC did not show the precommit"
+    require_within(lambda: cluster.resume_chain(0).returncode == 0, 90, "a successful resume", 1)
+    if not wait_until(lambda: any("1/1/prevote is refused: the key has precommitted another block" in error for error in primary.proxy.errors), 60):
+        return True, "the prevote of round 1 was not refused"
+    if wait_until(lambda: proposer.get_height() >= 1, 30):
+        return True, "the chain resumed"
+    return False, "no block within 30 s of the refused prevote"
+
+
+run_check(check_partial_lock)
