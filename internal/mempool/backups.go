@@ -33,6 +33,8 @@ type backup struct {
 	predecessor shortHash
 	// isOwn is set if this node has accepted the transaction from a client.
 	isOwn bool
+	// tail is shared by the orphans of one peer. The file omits it, so orderOrphans derives it from predecessor.
+	tail *chainTail
 }
 
 // originBackups holds the backups of one peer in order of arrival, including removed ones.
@@ -191,8 +193,10 @@ func (m *Mempool) expireBackups(missedBlocks int64) {
 func (m *Mempool) markOrphaned(from p2p.ID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	tail := &chainTail{}
 	for _, held := range m.backups.getOrigin(from).backups {
 		if held.transaction != nil {
+			held.tail = tail
 			m.backups.insertBackup(orphanOrigin, *held)
 			m.requestSave()
 			m.backups.removeBackup(held)

@@ -156,6 +156,12 @@ func (m *Mempool) encodeFile() []byte {
 	slices.SortFunc(backups, func(first, second *backup) int { return cmp.Compare(first.sequence, second.sequence) })
 	var content []byte
 	localRecords := m.encodeLocal(true)
+	isHeld := map[shortHash]bool{}
+	for _, held := range backups {
+		if m.checker == nil && held.transaction != nil {
+			isHeld[computeShortHash(held.transaction)] = true
+		}
+	}
 	for _, held := range backups {
 		if held.transaction == nil {
 			continue
@@ -166,6 +172,9 @@ func (m *Mempool) encodeFile() []byte {
 		}
 		var predecessor []byte
 		if pending := m.getPendingPredecessor(held); m.checker == nil && !held.isOwn {
+			if isHeld[held.predecessor] {
+				pending = held.predecessor // Even if refused, it links held to the earlier ones.
+			}
 			predecessor = pending[:]
 		}
 		height := held.checkedHeight

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"cmp"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
@@ -21,10 +23,13 @@ func computeShortHash(transaction []byte) shortHash {
 	return shortHash(hash[:])
 }
 
+// chainTail holds the latest entry that this node has taken over from one origin.
+type chainTail struct{ last *entry }
+
 // ordering keeps each origin's order of arrival for an application without nonces. A holder forwards new transactions
 // while their origin resends older ones, so each names its predecessor, and a proposer checks it only after that one.
 type ordering struct {
-	lastLocal *entry
+	lastLocal, lastForeign *entry
 	// predecessors holds the latest statement of a peer about each transaction.
 	predecessors *simplelru.LRU[shortHash, shortHash]
 	// resolved holds the transactions that need no waiting for: those that are in the pool, refused or committed.
@@ -59,9 +64,17 @@ func (m *Mempool) linkPredecessor(local *entry) {
 	}
 	held := m.backups.findBackup(m.backups.origins[orphanOrigin], local.transaction)
 	if local.isForeign = local.isAdopted && held != nil && !held.isOwn; local.isForeign {
-		local.predecessor = m.localByShortHash[held.predecessor]
+		// The stated predecessor may be refused, dropped or lost while earlier ones are pending.
+		tail := cmp.Or(held.tail, &chainTail{})
+		local.predecessor = cmp.Or(m.localByShortHash[held.predecessor], tail.last)
+		tail.last, m.lastForeign = local, local
 	} else {
 		local.predecessor, m.lastLocal = skipRemoved(m.lastLocal), local
+		// The client may have failed over from the origin. A transaction can name only one predecessor.
+		if local.predecessor == nil && !local.isAdopted {
+			m.lastForeign = skipRemoved(m.lastForeign)
+			local.predecessor = m.lastForeign
+		}
 	}
 	m.localByShortHash[shortHash(local.hash[:])] = local
 }
@@ -189,10 +202,14 @@ func (m *Mempool) orderOrphans(due []orphan) (ordered []orphan) {
 		isLocal[shortHash(hash[:])] = true
 	}
 	successors, isOrdered := map[shortHash][]int{}, make([]bool, len(due))
+	tails := map[shortHash]*chainTail{}
 	appendWithSuccessors := func(first int) {
+		tail := cmp.Or(tails[due[first].held.predecessor], due[first].held.tail, &chainTail{})
 		for queue := []int{first}; len(queue) > 0; queue = queue[1:] {
 			if index := queue[0]; !isOrdered[index] {
 				isOrdered[index], isDue[hashes[index]], isLocal[hashes[index]] = true, false, true
+				due[index].held.tail = cmp.Or(due[index].held.tail, tail)
+				tails[hashes[index]] = due[index].held.tail
 				ordered, queue = append(ordered, due[index]), append(queue, successors[hashes[index]]...)
 			}
 		}

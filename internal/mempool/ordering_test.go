@@ -121,6 +121,42 @@ func TestPredecessorsNeverCrossOrigins(t *testing.T) {
 	}
 }
 
+func TestTakeoverLinksAcrossARefusedOrDroppedTransaction(t *testing.T) {
+	for _, scenario := range []string{"refused", "dropped", "refused after a restart", "refused before a restart"} {
+		t.Run(scenario, func(t *testing.T) {
+			holder := newIdleMempool(t, &sequenceApplication{})
+			origin, forward := newForwarder(t, holder, "0", "1", "7", "8", "2")
+			accepted := origin.List(10)
+			require.NoError(t, holder.handleBatch(p2p.ID{1}, chain.MustMarshal(&mempoolpb.Batch{
+				BackupId: 1, Transactions: accepted, Predecessors: origin.encodePredecessors(accepted),
+			})))
+			switch scenario {
+			case "dropped":
+				holder.removeReleased(p2p.ID{1}, toBytes("8"))
+			case "refused before a restart":
+				forward("0", "1", "7", "8")
+				fallthrough
+			case "refused after a restart":
+				holder = restartIdleMempool(t, holder)
+				holder.options.Application = &sequenceApplication{}
+			}
+			holder.markOrphaned(p2p.ID{1})
+			holder.adoptOrphans(t.Context())
+			expected := computeShortHash([]byte("1"))
+			require.Equal(t, expected[:], holder.encodePredecessors(toBytes("2")))
+		})
+	}
+}
+
+func TestSubmissionAfterATakeoverFollowsTheBacklog(t *testing.T) {
+	holder := newHolder(t, "a", "b")
+	holder.markOrphaned(p2p.ID{1})
+	holder.adoptOrphans(t.Context())
+	holder.admitTransactions(t.Context(), toBytes("x", "y"), sourceClient, 0)
+	first, second := computeShortHash([]byte("b")), computeShortHash([]byte("x"))
+	require.Equal(t, slices.Concat(first[:], second[:]), holder.encodePredecessors(toBytes("x", "y")))
+}
+
 type disconnectedApplication struct{}
 
 func (disconnectedApplication) CheckTx(context.Context, *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
