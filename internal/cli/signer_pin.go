@@ -20,6 +20,7 @@ import (
 func newSignerPinCommand() *cobra.Command {
 	var genesisSource, chainID, nodeURL, headerHash, proxyApp string
 	var height, formerHeight int64
+	var unusedKeys []string
 	command := &cobra.Command{
 		Use:   "pin",
 		Short: "Set the genesis or header from which the replicas verify a chain",
@@ -52,6 +53,9 @@ func newSignerPinCommand() *cobra.Command {
 		if command.Flags().Changed("former-height") {
 			options.FormerHeight = &formerHeight
 		}
+		if command.Flags().Changed("unused-keys") {
+			options.UnusedKeys = append([]string{}, unusedKeys...)
+		}
 		if err == nil {
 			err = cluster.PinTrustRoot(command.Context(), genesis.ChainID, root, options)
 		}
@@ -70,6 +74,8 @@ func newSignerPinCommand() *cobra.Command {
 		"tcp:// or unix:// address of an empty external application whose InitChain changes the validators or parameters")
 	command.Flags().Int64Var(&formerHeight, "former-height", 0,
 		"height of the last block of the genesis that this pin replaces, for keys whose records are incomplete")
+	command.Flags().StringSliceVar(&unusedKeys, "unused-keys", nil,
+		"keys that never signed for the former genesis, to which --former-height does not apply ('' for none)")
 	command.MarkFlagsRequiredTogether("node", "height", "header-hash")
 	return command
 }

@@ -116,3 +116,41 @@ func TestRecoveryAppliesFormerHeightToUnusedKeyOnlyIfNamed(t *testing.T) {
 	d.Run(prepare + "0")
 	d.Run(prepare + "5000 unused")
 }
+
+func TestPinAppliesFormerHeightToUnusedKeyOnlyIfStated(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.waitForHeight(5)
+	d.waitForPrecommit()
+	d.runf("haltsafe key generate unused --home $ADMIN --chain-id %s; cp -a $ADMIN earlier-admin", chainID)
+	d.replaceGenesis()
+	requireHeights := func(home, expected string) {
+		t.Helper()
+		require.Equal(t, expected, d.Run(`jq -c '. as $all | [.marks | to_entries[] |
+			[$all.keys[.key].name, .value.unused_heights[]]] | sort' `+home+"/config/registry.json"))
+	}
+	const onlyValidator = `[["unused",0],["validator",5002]]`
+	pinWithUnusedKey := func(home string) {
+		pin := pinReset + home + " --former-height 5000"
+		d.requireFailure(pin, "repeat with --unused-keys")
+		d.requireFailure(pin+" --unused-keys absent", `names "absent"`)
+		d.Run(pin + " --unused-keys unused")
+		d.requireFailure(pin, "repeat with --unused-keys")
+		requireHeights(home, onlyValidator)
+	}
+	d.requireFailure(pinReset+"$ADMIN --former-height 5000", "would irreversibly silence")
+	d.requireFailure(pinReset+"$ADMIN --unused-keys unused", "needs --former-height")
+	d.requireFailure(pinReset+"$ADMIN --former-height 5000 --unused-keys validator", `names "validator"`)
+	pinWithUnusedKey("$ADMIN")
+
+	d.stop("main/a")
+	const prepare = "haltsafe signer recover --home earlier-admin --credentials nodes --to $NEW_ADMIN --prepare"
+	d.Run(prepare)
+	pinWithUnusedKey("$NEW_ADMIN")
+	d.requireFailure(prepare+" --former-height 5000", `key "unused" has no recorded signature`)
+	d.Run(prepare + " --former-height 5000 validator")
+	d.Run(prepare + " --former-height 0")
+	requireHeights("$NEW_ADMIN", onlyValidator)
+	d.Run(pinReset + "$NEW_ADMIN --former-height 5000 --unused-keys ''")
+	requireHeights("$NEW_ADMIN", `[["unused",5002],["validator",5002]]`)
+}

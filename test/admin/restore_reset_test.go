@@ -23,7 +23,7 @@ func TestRestoreAcrossPostponedResetNeedsCurrentRegistry(t *testing.T) {
 	d.runf("haltsafe key generate later --home $ADMIN --chain-id %s", chainID)
 	d.stop("main/a")
 	formerHeight := d.getLastSignedHeight("main")
-	d.runf("%s$ADMIN --former-height %d", pinReset, formerHeight)
+	d.runf("%s$ADMIN --former-height %d --unused-keys ''", pinReset, formerHeight)
 
 	const restore = "haltsafe signer restore a.backup --home main/a"
 	d.Run("rm -r main/a; haltsafe signer restore admin.backup --home restored-admin")

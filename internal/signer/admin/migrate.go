@@ -109,14 +109,14 @@ func copyKeys(
 			}
 			roots.Marks[key.ID()] = mark
 		}
-		former := root
+		former, afterReset := root, target.GetRegistry()
 		if !hasOtherGenesis {
 			// The lost home may predate an undo of its reset, after which the key continued to sign.
-			former = registry.TrustRoot{}
-			former.GenesisHash = source.GetRegistry().GetLastReset(key).FormerGenesisHash
-			if err := checkUnusedKeyIsNamed(source.GetRegistry(), key, options); err != nil {
-				return nil, err
-			}
+			former, afterReset = registry.TrustRoot{}, source.GetRegistry()
+			former.GenesisHash = afterReset.GetLastReset(key).FormerGenesisHash
+		}
+		if err := checkUnusedKeyIsNamed(afterReset, key, options); err != nil {
+			return nil, err
 		}
 		if !isSourceRunning && !former.GenesisHash.IsZero() {
 			if err := roots.closeRecoveredSlots(key, former, statement); err != nil {

@@ -17,6 +17,9 @@ type PinOptions struct {
 	MayStopSigning bool
 	// FormerHeight, if set, is that of the last block of the former genesis. Zero says that no key has signed for it.
 	FormerHeight *int64
+	// UnusedKeys names the keys that never signed for the former genesis, to which FormerHeight does not apply.
+	// Nil is no statement, and an empty list says that it applies to all.
+	UnusedKeys []string
 }
 
 // PinTrustRoot makes the replicas verify chainID from root. Marks stay, because a vote does not name its genesis: after

@@ -24,6 +24,8 @@ const firstUnusedHeightOffset = 2
 func (o PinOptions) validate() error {
 	const maxHeight = math.MaxInt64 - firstUnusedHeightOffset
 	switch height := o.FormerHeight; {
+	case height == nil && o.UnusedKeys != nil:
+		return errors.New("--unused-keys needs --former-height")
 	case height == nil || *height == 0:
 	case *height < 0 || *height > maxHeight:
 		return fmt.Errorf("--former-height is %d, expected 0 to %d", *height, int64(maxHeight))
@@ -110,8 +112,9 @@ func (c *change) closeFormerSlots(
 		return fmt.Errorf("--former-height is %d, but the replicas have verified block %d",
 			*options.FormerHeight, existing.Height-1)
 	}
-	var unknownNames []string
-	for _, key := range listNativeKeys(current, chainID) {
+	var unknownNames, unrecordedNames []string
+	keys := listNativeKeys(current, chainID)
+	for _, key := range keys {
 		var mark registry.Mark
 		if isRepeated {
 			mark.LastReset = current.GetLastReset(key)
@@ -145,16 +148,23 @@ func (c *change) closeFormerSlots(
 			continue
 		}
 		mark.LastReset.Revision = pinned.Revision
+		if mark.HighWaterMark.Height <= 1 && !hasRecordedUse(current.Marks[key.ID()], mark.LastReset.FormerGenesisHash) {
+			unrecordedNames = append(unrecordedNames, key.Name)
+		}
 		if isStated {
+			keyHeight := unusedHeight
+			if slices.Contains(options.UnusedKeys, key.Name) {
+				keyHeight = 0
+			}
 			mark.LastReset.IsHeightStated, mark.UnusedHeights = true, map[chain.Hash]int64{}
 			for _, hash := range append(replacedHashes, mark.LastReset.FormerGenesisHash) {
-				mark.UnusedHeights[hash] = unusedHeight
+				mark.UnusedHeights[hash] = keyHeight
 			}
 		}
 		c.Marks[key.ID()] = mark
 	}
 	if len(unknownNames) == 0 {
-		return nil
+		return options.checkUnusedKeys(unrecordedNames, len(keys))
 	}
 	return fmt.Errorf("%s: no majority of the replicas has a complete record of what was signed before genesis hash %v, "+
 		"and a vote names only the chain ID, so nothing was changed\n"+
@@ -163,10 +173,35 @@ func (c *change) closeFormerSlots(
 		describeNames("key", unknownNames), genesisHash, max(existing.Height-1, 0))
 }
 
+// hasRecordedUse reports whether mark has a signature above height 1, or a stated height for formerHash.
+func hasRecordedUse(mark registry.Mark, formerHash chain.Hash) bool {
+	return mark.HighWaterMark.Height > 1 || mark.UnusedHeights[formerHash] > 0
+}
+
+// checkUnusedKeys requires a statement about the keys without a recorded use. A complete, empty record exempts no key:
+// it may have been rolled back, or another cluster may have recovered the key.
+func (o PinOptions) checkUnusedKeys(unrecordedNames []string, keyCount int) error {
+	for _, name := range o.UnusedKeys {
+		if !slices.Contains(unrecordedNames, name) {
+			return fmt.Errorf("--unused-keys names %q, expected a key that existed at the change of genesis and has no "+
+				"recorded signature or former height, so nothing was changed", name)
+		}
+	}
+	if o.UnusedKeys != nil || o.getUnusedHeight() == 0 || len(unrecordedNames) == 0 || keyCount == 1 {
+		return nil
+	}
+	return fmt.Errorf("%s: no signature above height 1 is recorded, and --former-height %d would irreversibly silence "+
+		"a new key up to that height, so nothing was changed\n"+
+		"repeat with --unused-keys NAME,... for the keys that never signed for the former chain on any cluster, "+
+		"or with --unused-keys '' if all may have signed\n"+
+		"a record can be lost, and naming a key that has signed allows double signatures",
+		describeNames("key", unrecordedNames), *o.FormerHeight)
+}
+
 // checkUnusedKeyIsNamed keeps the former height of other keys from silencing one that was generated for the reset.
-func checkUnusedKeyIsNamed(lost *registry.Registry, key registry.Key, options MigrateOptions) error {
-	mark, formerHash := lost.Marks[key.ID()], lost.GetLastReset(key).FormerGenesisHash
-	isUnused := !formerHash.IsZero() && mark.HighWaterMark.Height <= 1 && mark.UnusedHeights[formerHash] == 0
+func checkUnusedKeyIsNamed(afterReset *registry.Registry, key registry.Key, options MigrateOptions) error {
+	formerHash := afterReset.GetLastReset(key).FormerGenesisHash
+	isUnused := !formerHash.IsZero() && !hasRecordedUse(afterReset.Marks[key.ID()], formerHash)
 	if !isUnused || len(options.Keys) > 0 || options.FormerHeight == nil || *options.FormerHeight == 0 {
 		return nil
 	}
