@@ -154,3 +154,20 @@ func TestPinAppliesFormerHeightToUnusedKeyOnlyIfStated(t *testing.T) {
 	d.Run(pinReset + "$NEW_ADMIN --former-height 5000 --unused-keys ''")
 	requireHeights("$NEW_ADMIN", `[["unused",5002],["validator",5002]]`)
 }
+
+func TestRecoveryAppliesFormerHeightToOneChain(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.Run(`haltsafe key generate second --home $ADMIN --chain-id second-1
+		jq '.chain_id = "second-1"' genesis.json > second.json
+		haltsafe signer pin --home $ADMIN --genesis second.json`)
+	d.replaceGenesis()
+	d.stop("main/a")
+	d.Run(pinReset + `$ADMIN --former-height 0
+		jq '.chain_id = "second-1"' genesis.json > draft.json`)
+	d.Run(pinDraft + "$ADMIN --former-height 0")
+	const prepare = recoverFromAdmin + "$NEW_ADMIN --prepare --former-height "
+	d.requireFailure(prepare+"5000 validator second", "one chain at a time")
+	d.Run(prepare + "5000 validator")
+	d.Run(prepare + "0")
+}

@@ -80,7 +80,7 @@ func copyKeys(
 	}
 	defer unlockTarget()
 	target.synchronize(ctx, noKeys)
-	roots, hasReset := target.newChange(), false
+	roots, resetChainID := target.newChange(), ""
 	for _, key := range keys {
 		root, found := source.GetRegistry().TrustRoots[key.ChainID]
 		pinned, isPinned := target.GetRegistry().TrustRoots[key.ChainID]
@@ -119,13 +119,17 @@ func copyKeys(
 			return nil, err
 		}
 		if !isSourceRunning && !former.GenesisHash.IsZero() {
+			if resetChainID != "" && resetChainID != key.ChainID && statement.getUnusedHeight() > 0 {
+				return nil, fmt.Errorf("--former-height would apply to both chain %q and chain %q, so nothing was changed: "+
+					"name the keys of one chain at a time", resetChainID, key.ChainID)
+			}
 			if err := roots.closeRecoveredSlots(key, former, statement); err != nil {
 				return nil, err
 			}
-			hasReset = true
+			resetChainID = key.ChainID
 		}
 	}
-	if options.FormerHeight != nil && !hasReset {
+	if options.FormerHeight != nil && resetChainID == "" {
 		return nil, errors.New("the target has pinned no other genesis, so nothing was changed: " +
 			"omit --former-height here, and give it to `haltsafe signer pin`")
 	}
