@@ -6,5 +6,6 @@
 prevote is replaced by the locked one, which closes the slot. A chain that needs the vote halts (`test/known/stock_restart_in_lock.py`).
 
 **Cause:** Only the replicas' memory says which nodes have locked, so the substitute no longer waits for a connection to the port.
+It is a regression: 2c8fdea has no lock, and does not halt.
 
 **Open:** No fix was attempted. Opening the port and restarting the node resumes the chain. Neither did so alone.
