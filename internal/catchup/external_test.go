@@ -114,12 +114,18 @@ func TestValidatorOfHaltedChainReplacesStalledSnapshot(t *testing.T) {
 		require.NoError(t, other.ApplyBlock(t.Context(), decision))
 		other.WaitForCheckpoint(t)
 	}
-	startSyncer(t, newConfig(hosts[2], other))
 	node := network.StartNode(t, executiontest.Options{WrapApplication: hideFastPaths, DeferInitChain: true})
 	config := newConfig(hosts[0], node)
 	config.MayCommit = func(height int64) bool { return height > 1 }
 	syncer := startSyncer(t, config)
 	var hasRefused atomic.Bool
+	// The first poll may reach only this peer, whose snapshot works.
+	startEditingServer(t, hosts[2], other, func(_ *catchuppb.Request, response *catchuppb.Response) bool {
+		if !hasRefused.Load() {
+			response.Snapshots = nil
+		}
+		return true
+	})
 	startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
 		if request.Kind == catchuppb.Request_SNAPSHOT_CHUNK && request.Height == 18 {
 			response.Refusal = "no such data"
