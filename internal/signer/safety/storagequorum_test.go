@@ -227,3 +227,11 @@ func TestStatementAboutSourceNeedsNewHaltProof(t *testing.T) {
 	f.requireSigning(true)
 	require.Equal(t, protocol.StateRestored, f.describeLatest().State)
 }
+
+func TestRenewedHeightIsSaved(t *testing.T) {
+	f, claim := newActiveTargetFixture(t)
+	f.commitNewQuorum()
+	f.commitBlock()
+	require.True(t, f.applyEvent(f.newStorageProof(claim, 4)).MustSave)
+	f.requireSigning(true)
+}
