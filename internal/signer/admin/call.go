@@ -284,11 +284,15 @@ func (a *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Upda
 }
 
 // waitForMajority synchronizes until a majority answers. It then gives a replica that is just starting a moment more.
+// Only an attempt that began after the timeout fails the wait, because a pause of this host expires every open dial.
 func (a *Admin) waitForMajority(ctx context.Context) error {
 	for started := time.Now(); ; {
-		all := a.synchronize(ctx, noKeys)
+		elapsed, all := time.Since(started), a.synchronize(ctx, noKeys)
 		err := all.checkMajority()
-		if all.joinErrors() == nil || time.Since(started) > getRetryTimeout(err) || !platform.Sleep(ctx, pollInterval) {
+		if err == nil {
+			elapsed = time.Since(started)
+		}
+		if all.joinErrors() == nil || elapsed > getRetryTimeout(err) || !platform.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}
