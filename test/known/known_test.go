@@ -35,6 +35,7 @@ var expectedFailures = map[string]expectedFailure{
 	"moved_replica.py":          {symptom: `no block within 30 s with 100% online; the chain resumed after confirm-moved`},
 	"slow_height.py":            {symptom: `a halt was reported after \d+ s, and the chain continued`},
 	"block_in_flight.py":        {symptom: `block \d+ was applied with 90% of the power down`, isRace: true},
+	"burst_in_outage.py":        {symptom: `the follower applied blocks \[.*\] s after`, isRace: true},
 
 	"new_log_beside_absent_peer.py":    {symptom: `halted with 75% online; resumed after the witness started: True`},
 	"recover_after_relaunch.py":        {symptom: `key signs: True; exit code 1`},

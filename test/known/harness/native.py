@@ -118,11 +118,11 @@ class Cluster:
 
 
 class Node(Service):
-    def __init__(self, home, seeds, cluster=None, key_name=None, is_standby=False):
+    def __init__(self, home, seeds, cluster=None, key_name=None, is_standby=False, flags=()):
         self.home = self.name = home
         self.key_name, self.port, self.rpc, self.group_id = key_name, next(PORTS), f"127.0.0.1:{next(PORTS)}", next(GROUP_IDS)
         run_haltsafe("node", "init", "--home", home, "--genesis", "genesis.json", "--p2p", f"127.0.0.1:{self.port}", "--rpc", self.rpc,
-                     "--moniker", home, *(f"--seed={seed}" for seed in seeds), *(["--standby"] if is_standby else []))
+                     "--moniker", home, *(f"--seed={seed}" for seed in seeds), *(["--standby"] if is_standby else []), *flags)
         if cluster:
             cluster.run_admin("signer", "credential", "issue", home, "--key", key_name, "--node-home", home)
         self.address = run_haltsafe("node", "address", "--home", home).stdout.strip()
