@@ -14,4 +14,6 @@ so that jitter causes no polls. Block times can only lower the credit, so no clo
 **Cost.** One more poll after a burst, or after a proposer whose clock is off by an interval or more.
 
 **Still open.** On a busy host, the reproduction failed 2 of 10 runs on `5f81b47`, with a block 3.3 and 4.3 s into the outage, and 1 of 6 on `4745e92`.
-The cause is not confirmed. The expected failure is `test/known/burst_in_outage.py`.
+In all four failures of 18 runs with a build that logs the gate, the gate was closed, and the burst held statements of over a third that they had already
+committed those blocks. A node that lags in a halt catches up by the same rule, and would otherwise serve an old height until the halt ends, so the rule stays.
+The expected failure is `test/known/burst_in_outage.py`.
