@@ -67,6 +67,7 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 
+	"order_after_shared_transaction.py":  {symptom: `a write executed before \d+ earlier`, isRace: true},
 	"snapshot_across_postponed_reset.py": {symptom: `[1-9]\d* slots were signed twice`},
 }
 
