@@ -47,7 +47,7 @@ type SlowBuild struct {
 }
 
 // BlockValidated reports that the node holds a complete block. Timely is false if the block's time
-// is too far ahead of the node's clock.
+// is too far ahead of the node's clock, or if the application has rejected it. A polka overrules both.
 type BlockValidated struct {
 	Height        int64
 	Block         chain.BlockID

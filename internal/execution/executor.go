@@ -20,6 +20,8 @@ import (
 var (
 	// ErrInvalidBlock means that a block breaks a validity rule. The executor is unaffected.
 	ErrInvalidBlock = errors.New("invalid block")
+	// ErrRejectedProposal is the ErrInvalidBlock of a block that breaks no rule of the chain.
+	ErrRejectedProposal = fmt.Errorf("%w: the application rejected it in ProcessProposal", ErrInvalidBlock)
 	// ErrStaleHeight means that the height of a request is already committed.
 	ErrStaleHeight = errors.New("height is already committed")
 )

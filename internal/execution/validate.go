@@ -70,7 +70,7 @@ func (e *Executor) ValidateBlock(
 	case response.IsStatusUnknown():
 		return fmt.Errorf("ProcessProposal at height %d returned status %v", request.Height, response.Status)
 	case !response.IsAccepted():
-		return fmt.Errorf("%w: the application rejected it in ProcessProposal", ErrInvalidBlock)
+		return ErrRejectedProposal
 	}
 	return nil
 }
