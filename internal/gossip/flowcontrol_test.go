@@ -40,40 +40,44 @@ func (n *testNetwork) advanceFastNodes(heightCount int) {
 
 // The slow node runs no heartbeat, as if the heights of its peers were queued behind earlier chunks.
 func TestSendSlowNodeNoChunksThatItWouldDiscard(t *testing.T) {
-	network, slow := startNetworkWithSlowNode(t)
-	network.advanceFastNodes(2)
-	encoded, parts, id := newTestBlock(600_000)
-	proposer := network.State.Validators.ProposerAt(0)
-	network.nodes[proposer].PublishProposal(signProposal(network.Chain, network.State, id), parts)
-	network.waitForBlock(id, encoded, slices.Delete(listRange(0, slowNodeIndex), proposer, proposer+1))
-	// It is still the root of up to a quarter of the chunks.
-	require.Never(t, func() bool {
-		return int(slow.host.Counters()[chunkChannel].MessagesReceived) > len(parts.chunks)/4+1
-	}, time.Second, 10*time.Millisecond)
+	runOnFakeClock(t, func(t *testing.T) {
+		network, slow := startNetworkWithSlowNode(t)
+		network.advanceFastNodes(2)
+		encoded, parts, id := newTestBlock(600_000)
+		proposer := network.State.Validators.ProposerAt(0)
+		network.nodes[proposer].PublishProposal(signProposal(network.Chain, network.State, id), parts)
+		network.waitForBlock(id, encoded, slices.Delete(listRange(0, slowNodeIndex), proposer, proposer+1))
+		// It is still the root of up to a quarter of the chunks.
+		require.Never(t, func() bool {
+			return int(slow.host.Counters()[chunkChannel].MessagesReceived) > len(parts.chunks)/4+1
+		}, time.Second, 10*time.Millisecond)
+	})
 }
 
 // Its two upstream relays would not be over a third of a larger network.
 func TestSlowNodeAsksAllRelaysForTheirHeights(t *testing.T) {
-	network, slow := startNetworkWithSlowNode(t)
-	network.advanceFastNodes(1)
-	network.disableRepair()
-	network.freezeSubscriptions()
-	slow.Gossip.runLocked(func() {
-		for _, peer := range slow.peers {
-			peer.height = 1
-		}
-		slow.observeSender(slow.peers[slow.router.listUpstreamRelays()[0]], &gossippb.Envelope{Height: 2})
-		slow.sendHeartbeats()
-	})
-	require.Eventually(t, func() (hasAllHeights bool) {
+	runOnFakeClock(t, func(t *testing.T) {
+		network, slow := startNetworkWithSlowNode(t)
+		network.advanceFastNodes(1)
+		network.disableRepair()
+		network.freezeSubscriptions()
 		slow.Gossip.runLocked(func() {
-			hasAllHeights = true
 			for _, peer := range slow.peers {
-				hasAllHeights = hasAllHeights && peer.height == 2
+				peer.height = 1
 			}
+			slow.observeSender(slow.peers[slow.router.listUpstreamRelays()[0]], &gossippb.Envelope{Height: 2})
+			slow.sendHeartbeats()
 		})
-		return hasAllHeights
-	}, p2ptest.Timeout, time.Millisecond)
+		require.Eventually(t, func() (hasAllHeights bool) {
+			slow.Gossip.runLocked(func() {
+				hasAllHeights = true
+				for _, peer := range slow.peers {
+					hasAllHeights = hasAllHeights && peer.height == 2
+				}
+			})
+			return hasAllHeights
+		}, p2ptest.Timeout, time.Millisecond)
+	})
 }
 
 // receiveBacklog advances the clock by duration, with a chunk every 50 ms.

@@ -26,6 +26,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -90,6 +91,8 @@ type links struct {
 	sender
 	chainID string
 	router  *router
+	// readBootClock is platform.ReadBootClock, except in tests on a fake clock.
+	readBootClock func() time.Duration
 	// state is that of the last SetState, or nil.
 	state atomic.Pointer[chain.State]
 }
@@ -223,7 +226,10 @@ func New(host *p2p.Host, options Options) *Gossip {
 func newGossip(host *p2p.Host, options Options) *Gossip {
 	g := &Gossip{
 		Options: options, startedAt: time.Now(), topics: map[Topic]func(chain.Address, []byte) error{},
-		links:  &links{sender: sender{host, options.Hooks}, chainID: options.ChainID, router: newRouter(host)},
+		links: &links{
+			sender: sender{host, options.Hooks}, chainID: options.ChainID, router: newRouter(host),
+			readBootClock: platform.ReadBootClock,
+		},
 		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockRequest, maxQueuedLoads),
 		memberPayloads:   eventQueue{queued: make(chan struct{}, 1)},
 		outsiderPayloads: eventQueue{queued: make(chan struct{}, 1)},

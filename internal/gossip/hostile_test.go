@@ -16,7 +16,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 // encodeWithFalseParity returns a coding whose last chunk is wrong, under a root that covers it.
@@ -40,31 +39,33 @@ func (n testNode) injectChunks(t *testing.T, messages ...*gossippb.Chunk) {
 func TestFetchBlockAfterFalseParity(t *testing.T) {
 	for name, isInBody := range map[string]bool{"block": false, "body": true} {
 		t.Run(name, func(t *testing.T) {
-			network := startNetwork(t, 2)
-			encoded, parts, id := newTestBlock(5000)
-			var victimChunks, holderChunks []*gossippb.Chunk
-			if isInBody {
-				body, proposer := newBodyMessages(t, network.Chain, encoded[1000:])
-				header, chunks := encodeWithFalseParity(encoded[1000:])
-				for index, chunk := range chunks {
-					body[index] = newChunkMessage(header, chunk, gossippb.Hop_HOP_REPAIR)
-					body[index].Height = 1
-					body[index].Id = header.GetBodyID().ToProto()
-					body[index].Origin = proposer.signHeader(newBodyAnnouncement(1, header.GetBodyID()).Message, header)
+			runOnFakeClock(t, func(t *testing.T) {
+				network := startNetwork(t, 2)
+				encoded, parts, id := newTestBlock(5000)
+				var victimChunks, holderChunks []*gossippb.Chunk
+				if isInBody {
+					body, proposer := newBodyMessages(t, network.Chain, encoded[1000:])
+					header, chunks := encodeWithFalseParity(encoded[1000:])
+					for index, chunk := range chunks {
+						body[index] = newChunkMessage(header, chunk, gossippb.Hop_HOP_REPAIR)
+						body[index].Height = 1
+						body[index].Id = header.GetBodyID().ToProto()
+						body[index].Origin = proposer.signHeader(newBodyAnnouncement(1, header.GetBodyID()).Message, header)
+					}
+					victimChunks = append(victimChunks, body[len(body)-1])
+					holderChunks = append(holderChunks, body[0])
+					head := blockfetch.EncodeHead(encoded, &blockfetch.Block{ID: header.GetBodyID(), Encoded: encoded[1000:]})
+					parts.header, parts.chunks = blockfetch.Encode(head)
+				} else {
+					parts.header, parts.chunks = encodeWithFalseParity(encoded)
 				}
-				victimChunks = append(victimChunks, body[len(body)-1])
-				holderChunks = append(holderChunks, body[0])
-				head := blockfetch.EncodeHead(encoded, &blockfetch.Block{ID: header.GetBodyID(), Encoded: encoded[1000:]})
-				parts.header, parts.chunks = blockfetch.Encode(head)
-			} else {
-				parts.header, parts.chunks = encodeWithFalseParity(encoded)
-			}
-			messages := newChunkMessages(t, network.Chain, network.State, id, parts)
-			network.nodes[0].injectChunks(t, append(victimChunks, messages[len(messages)-1])...)
-			network.waitUntil([]int{0}, "bad block", func(_ int, node testNode) bool { return len(node.badBlocks) > 0 })
-			network.nodes[1].injectChunks(t, append(holderChunks, messages[0])...)
-			network.nodes[0].FetchBlock(1, id)
-			network.waitForBlock(id, encoded, []int{1, 0})
+				messages := newChunkMessages(t, network.Chain, network.State, id, parts)
+				network.nodes[0].injectChunks(t, append(victimChunks, messages[len(messages)-1])...)
+				network.waitUntil([]int{0}, "bad block", func(_ int, node testNode) bool { return len(node.badBlocks) > 0 })
+				network.nodes[1].injectChunks(t, append(holderChunks, messages[0])...)
+				network.nodes[0].FetchBlock(1, id)
+				network.waitForBlock(id, encoded, []int{1, 0})
+			})
 		})
 	}
 }
@@ -72,7 +73,7 @@ func TestFetchBlockAfterFalseParity(t *testing.T) {
 func (n testNode) addOwnPoll(nonce chain.Hash) *poll {
 	n.statements.mutex.Lock()
 	defer n.statements.mutex.Unlock()
-	now := platform.ReadBootClock()
+	now := n.readBootClock()
 	started := n.statements.addPoll(now, nonce, []*request{{drawnAt: now, nonce: nonce}})
 	started.answerDelay = 0
 	return started
@@ -132,13 +133,17 @@ func TestAnswerFloodDespiteStranger(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network, nonce := startNetwork(t, 3), drawNonce()
-			network.partition.Cut(func(first, second int) bool { return first > second+1 })
-			started := network.nodes[0].addOwnPoll(nonce)
-			disturbNode(t, network.nodes[2], nonce)
-			disturbNode(t, network.nodes[1], nonce)
-			network.nodes[0].challengePeer(started, gossippb.Scope_SCOPE_FLOOD, network.nodes[1].host.ID())
-			network.waitUntil([]int{0}, "statements", func(_ int, node testNode) bool { return len(node.latestStatements) == 3 })
+			runOnFakeClock(t, func(t *testing.T) {
+				network, nonce := startNetwork(t, 3), drawNonce()
+				network.partition.Cut(func(first, second int) bool { return first > second+1 })
+				started := network.nodes[0].addOwnPoll(nonce)
+				disturbNode(t, network.nodes[2], nonce)
+				disturbNode(t, network.nodes[1], nonce)
+				network.nodes[0].challengePeer(started, gossippb.Scope_SCOPE_FLOOD, network.nodes[1].host.ID())
+				network.waitUntil([]int{0}, "statements", func(_ int, node testNode) bool {
+					return len(node.latestStatements) == 3
+				})
+			})
 		})
 	}
 }
@@ -154,21 +159,23 @@ func TestRefuseElementCountsBeforeDecoding(t *testing.T) {
 }
 
 func TestSlowRoutedPayloadOfOutsiderDelaysNothingElse(t *testing.T) {
-	const slowTopic Topic = 9
-	network, hosts := newNetwork(t, 2, func(int, *p2p.Options) {}, nil)
-	var isBlocked atomic.Bool
-	network.nodes[1].RegisterTopic(slowTopic, func(chain.Address, []byte) error {
-		isBlocked.Store(true)
-		<-t.Context().Done()
-		return nil
-	})
-	p2ptest.Start(t, hosts...)
-	network.nodes[1].deliverRouted(slowTopic, chain.Address{}, nil)
-	require.Eventually(t, isBlocked.Load, p2ptest.Timeout, time.Millisecond)
-	vote := newVote(1, 0, chain.StepPrevote, testBlockID)
-	network.publishVotes(vote, 0)
-	network.nodes[0].SendRecovery(chain.Address{}, []byte("proof"))
-	network.waitUntil([]int{1}, "vote and recovery payload", func(_ int, node testNode) bool {
-		return node.signers[vote].Has(0) && len(node.recoveries) == 1
+	runOnFakeClock(t, func(t *testing.T) {
+		const slowTopic Topic = 9
+		network, hosts := newNetwork(t, 2, func(int, *p2p.Options) {}, nil)
+		var isBlocked atomic.Bool
+		network.nodes[1].RegisterTopic(slowTopic, func(chain.Address, []byte) error {
+			isBlocked.Store(true)
+			<-t.Context().Done()
+			return nil
+		})
+		p2ptest.Start(t, hosts...)
+		network.nodes[1].deliverRouted(slowTopic, chain.Address{}, nil)
+		require.Eventually(t, isBlocked.Load, p2ptest.Timeout, time.Millisecond)
+		vote := newVote(1, 0, chain.StepPrevote, testBlockID)
+		network.publishVotes(vote, 0)
+		network.nodes[0].SendRecovery(chain.Address{}, []byte("proof"))
+		network.waitUntil([]int{1}, "vote and recovery payload", func(_ int, node testNode) bool {
+			return node.signers[vote].Has(0) && len(node.recoveries) == 1
+		})
 	})
 }

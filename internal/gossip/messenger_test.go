@@ -37,21 +37,23 @@ func TestFloodUsesOnlyBudgetOfItsOrigin(t *testing.T) {
 }
 
 func TestRefuseRoutedMessageWithFalseOrigin(t *testing.T) {
-	network := startNetwork(t, 3)
-	sender, receiver := network.nodes[0], network.nodes[1]
-	for expected, edit := range map[string]func(*gossippb.Routed){
-		"invalid signature": func(message *gossippb.Routed) { message.Payload = []byte("edited") },
-		"endorsement of node": func(message *gossippb.Routed) {
-			message.Endorsement = network.nodes[2].host.GetEndorsement()
-		},
-	} {
-		message := sender.messenger.signPayload(recoveryTopic, chain.Address{}, []byte("original"))
-		edit(message)
-		err := receiver.messenger.handleMessage(newPeerState(p2p.Peer{}), chain.MustMarshal(message))
-		require.ErrorContains(t, err, expected)
-	}
-	sender.SendRecovery(chain.Address{}, []byte("authentic"))
-	network.waitUntil([]int{1}, "only the authentic payload", func(_ int, node testNode) bool {
-		return slices.Equal(node.recoveries, []string{"authentic"})
+	runOnFakeClock(t, func(t *testing.T) {
+		network := startNetwork(t, 3)
+		sender, receiver := network.nodes[0], network.nodes[1]
+		for expected, edit := range map[string]func(*gossippb.Routed){
+			"invalid signature": func(message *gossippb.Routed) { message.Payload = []byte("edited") },
+			"endorsement of node": func(message *gossippb.Routed) {
+				message.Endorsement = network.nodes[2].host.GetEndorsement()
+			},
+		} {
+			message := sender.messenger.signPayload(recoveryTopic, chain.Address{}, []byte("original"))
+			edit(message)
+			err := receiver.messenger.handleMessage(newPeerState(p2p.Peer{}), chain.MustMarshal(message))
+			require.ErrorContains(t, err, expected)
+		}
+		sender.SendRecovery(chain.Address{}, []byte("authentic"))
+		network.waitUntil([]int{1}, "only the authentic payload", func(_ int, node testNode) bool {
+			return slices.Equal(node.recoveries, []string{"authentic"})
+		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -113,6 +114,7 @@ type testNetwork struct {
 	*chaintest.Chain
 	t         *testing.T
 	nodes     []testNode
+	memory    p2ptest.MemoryNetwork
 	partition p2ptest.Partition
 }
 
@@ -125,22 +127,37 @@ func startNetwork(t *testing.T, nodeCount int) *testNetwork {
 // networkSlots bounds the networks that share this process. All at once make thousands of handshakes.
 var networkSlots = make(chan struct{}, 3)
 
+// runOnFakeClock runs test in parallel, on a clock that advances only while all its goroutines wait. Every network
+// needs it: on a busy machine, queued chunks expire and relays change, and a test without repair cannot recover.
+func runOnFakeClock(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	networkSlots <- struct{}{}
+	defer func() { <-networkSlots }()
+	synctest.Test(t, test)
+}
+
+func readFakeBootClock() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+func newOnFakeClock(host *p2p.Host, options Options) *Gossip {
+	gossip := New(host, options)
+	gossip.readBootClock = readFakeBootClock
+	return gossip
+}
+
 // newNetwork returns hosts that are not running yet. Node IDs ascend with the validator index, so both rank alike.
 func newNetwork(
 	t *testing.T, nodeCount int, edit func(int, *p2p.Options), hooks map[int]Hooks,
 ) (*testNetwork, []*p2p.Host) {
-	t.Parallel()
-	networkSlots <- struct{}{}
-	t.Cleanup(func() { <-networkSlots })
 	network := &testNetwork{Chain: chaintest.NewChain(slices.Repeat([]int64{1}, nodeCount)...), t: t}
-	hosts := p2ptest.NewHosts(t, nodeCount, network.partition.Install, edit, func(index int, options *p2p.Options) {
+	endorseHost := func(index int, options *p2p.Options) {
 		p2ptest.Endorse(options, network.Keys[network.State.Validators.At(index).PublicKey])
-	})
+	}
+	hosts := p2ptest.NewHosts(t, nodeCount, network.memory.Install, network.partition.Install, edit, endorseHost)
 	for index, host := range hosts {
 		recorder := newRecorder()
 		options := recorder.newOptions()
 		options.Hooks = hooks[index]
-		node := testNode{New(host, options), recorder}
+		node := testNode{newOnFakeClock(host, options), recorder}
 		node.SetState(network.State, nil)
 		node.SetOwnStatement(Statement{PrecommitBound: int64(index) - 1, CanVote: true})
 		p2ptest.RunInBackground(t, node.Run)

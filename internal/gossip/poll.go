@@ -10,7 +10,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -119,7 +118,7 @@ func (p *poller) handleStatements(from p2p.ID, wire *gossippb.Statements) error 
 			received.statements = append(received.statements, decoded)
 		}
 	}
-	p.queueAnswer(platform.ReadBootClock(), answered, received)
+	p.queueAnswer(p.readBootClock(), answered, received)
 	return nil
 }
 
@@ -182,7 +181,7 @@ func (p *poller) verifyAnswers() {
 func (p *poller) takeChecks() (checks []statementCheck) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.answerAt == 0 || p.answerAt > platform.ReadBootClock() {
+	if p.answerAt == 0 || p.answerAt > p.readBootClock() {
 		p.scheduleWakeUp(p.answerAt)
 		return nil
 	}
@@ -252,7 +251,7 @@ func (p *poller) acceptStatements(checks []statementCheck) map[*request][]Statem
 			if asked.peer == (p2p.ID{}) {
 				own[asked] = append(own[asked], asked.recordStatements(state, statements)...)
 				if state.Validators.HasQuorum(state.Validators.SumPower(asked.voters)) {
-					p.quorumAt = platform.ReadBootClock()
+					p.quorumAt = p.readBootClock()
 				}
 			} else {
 				p.sendStatements(asked, slices.Concat(key.poll.extension, []byte(key.path)), statements)

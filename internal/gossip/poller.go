@@ -16,7 +16,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -145,7 +144,7 @@ func (p *poller) run(ctx context.Context) {
 func (p *poller) scheduleWakeUp(at time.Duration) {
 	if at != 0 && (p.wakeAt == 0 || at < p.wakeAt) {
 		p.wakeAt = at
-		p.timer.Reset(at - platform.ReadBootClock())
+		p.timer.Reset(at - p.readBootClock())
 	}
 }
 
@@ -153,7 +152,7 @@ func (p *poller) scheduleWakeUp(at time.Duration) {
 func (p *poller) startHeight(blockInterval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := platform.ReadBootClock()
+	now := p.readBootClock()
 	lastDuration := min(now-p.heightStartedAt, computeChallengeInterval(p.state.Load().Validators, true))
 	p.heightStartedAt = now
 	p.urgentPollCount = 0
@@ -172,7 +171,7 @@ func (p *poller) setDemand(isActive bool) {
 		p.challengeAt = 0
 		p.lastRequest = nil
 	case p.challengeAt == 0:
-		p.quorumAt = platform.ReadBootClock()
+		p.quorumAt = p.readBootClock()
 		// On a slow chain the demand returns at every height.
 		p.challengeAt = max(p.quorumAt, p.nextDemandAt)
 		p.scheduleWakeUp(p.challengeAt)
@@ -183,7 +182,7 @@ func (p *poller) setDemand(isActive bool) {
 func (p *poller) anticipateDemand() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.host.GetOverloadDelay() < severeOverloadDelay && platform.ReadBootClock() >= p.nextDemandAt-challengeInterval {
+	if p.host.GetOverloadDelay() < severeOverloadDelay && p.readBootClock() >= p.nextDemandAt-challengeInterval {
 		p.advanceChallenge()
 	}
 }
@@ -207,7 +206,7 @@ func (p *poller) advanceChallenge() {
 func (p *poller) startDuePolls() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := platform.ReadBootClock()
+	now := p.readBootClock()
 	p.wakeAt = 0
 	lifetime := pollLifetime + 2*p.host.GetOverloadDelay()
 	maps.DeleteFunc(p.polls, func(_ chain.Hash, expired *poll) bool { return now-expired.startedAt > lifetime })
@@ -424,7 +423,7 @@ func (p *poller) signCheckedStatement(root chain.Hash, isSignerConfirmed bool) [
 	node := newEndorsedNode(p.host.ID(), p.host.GetEndorsement(), p.host.GetValidator())
 	signed := signedStatement{Statement: *own, node: node}
 	signed.CanVote = own.CanVote && isSignerConfirmed
-	if own.BoundExpiry != 0 && platform.ReadBootClock() > own.BoundExpiry {
+	if own.BoundExpiry != 0 && p.readBootClock() > own.BoundExpiry {
 		signed.PrecommitBound = -1
 	}
 	signed.signature = p.host.Sign(signed.getSignBytes(p.chainID, root))
@@ -499,7 +498,7 @@ func (p *poller) handleChallenge(peer *peerState, challenge *gossippb.Challenge)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := platform.ReadBootClock()
+	now := p.readBootClock()
 	switch batch := p.batches[batchKey{challenge.Scope, asked.isPartial}]; {
 	case isLying:
 		p.sendStatements(asked, nil, slices.Collect(maps.Values(p.replayable)))

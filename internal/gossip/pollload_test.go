@@ -15,19 +15,21 @@ import (
 // On a slow chain the demand for statements never ends. Polls that a quorum answers must not count as failed, or they
 // would become full ones, and be flooded.
 func TestAnsweredPollsOfSlowChainStayPartial(t *testing.T) {
-	const nodeCount, asker = 20, 0
-	network := startNetwork(t, nodeCount)
-	polls := network.nodes[asker].statements
-	polls.startHeight(time.Hour)
-	polls.setDemand(true)
-	partialPolls := map[*request]bool{}
-	network.waitUntil([]int{asker}, "partial polls", func(int, testNode) bool {
-		polls.mutex.Lock()
-		defer polls.mutex.Unlock()
-		if own := polls.lastRequest; own != nil && own.isPartial {
-			partialPolls[own] = true
-		}
-		return len(partialPolls) >= 4
+	runOnFakeClock(t, func(t *testing.T) {
+		const nodeCount, asker = 20, 0
+		network := startNetwork(t, nodeCount)
+		polls := network.nodes[asker].statements
+		polls.startHeight(time.Hour)
+		polls.setDemand(true)
+		partialPolls := map[*request]bool{}
+		network.waitUntil([]int{asker}, "partial polls", func(int, testNode) bool {
+			polls.mutex.Lock()
+			defer polls.mutex.Unlock()
+			if own := polls.lastRequest; own != nil && own.isPartial {
+				partialPolls[own] = true
+			}
+			return len(partialPolls) >= 4
+		})
 	})
 }
 
@@ -56,25 +58,27 @@ func TestLateCopyDoesNotRestartExpiredFlood(t *testing.T) {
 
 // A refused flood must still start when an honest peer passes it on.
 func TestChosenNoncesGainNoRedundantFloods(t *testing.T) {
-	const nodeCount = 9
-	network := startNetwork(t, nodeCount)
-	network.waitUntil([]int{0}, "peers", func(_ int, node testNode) bool { return len(node.host.Peers()) == nodeCount-1 })
-	node, startTime, floodCount := network.nodes[0], time.Now(), 0
-	isFlooded := func(nonce chain.Hash) bool {
-		node.statements.mutex.Lock()
-		defer node.statements.mutex.Unlock()
-		return node.statements.polls[nonce].isRedundant
-	}
-	var nonce chain.Hash
-	for index := range 2 * floodsPerSecond {
-		nonce[1] = byte(index)
-		if node.injectChallenge(t, nonce, gossippb.Scope_SCOPE_FLOOD); isFlooded(nonce) {
-			floodCount++
+	runOnFakeClock(t, func(t *testing.T) {
+		const nodeCount = 9
+		network := startNetwork(t, nodeCount)
+		network.waitUntil([]int{0}, "peers", func(_ int, node testNode) bool { return len(node.host.Peers()) == nodeCount-1 })
+		node, startTime, floodCount := network.nodes[0], time.Now(), 0
+		isFlooded := func(nonce chain.Hash) bool {
+			node.statements.mutex.Lock()
+			defer node.statements.mutex.Unlock()
+			return node.statements.polls[nonce].isRedundant
 		}
-	}
-	require.LessOrEqual(t, float64(floodCount),
-		(2+time.Since(startTime).Seconds())*floodsPerSecond/strangerRedundancyDivisor)
-	honest := network.nodes[1]
-	honest.challengePeer(honest.addOwnPoll(nonce), gossippb.Scope_SCOPE_FLOOD, node.host.ID())
-	require.Eventually(t, func() bool { return isFlooded(nonce) }, p2ptest.Timeout, time.Millisecond)
+		var nonce chain.Hash
+		for index := range 2 * floodsPerSecond {
+			nonce[1] = byte(index)
+			if node.injectChallenge(t, nonce, gossippb.Scope_SCOPE_FLOOD); isFlooded(nonce) {
+				floodCount++
+			}
+		}
+		require.LessOrEqual(t, float64(floodCount),
+			(2+time.Since(startTime).Seconds())*floodsPerSecond/strangerRedundancyDivisor)
+		honest := network.nodes[1]
+		honest.challengePeer(honest.addOwnPoll(nonce), gossippb.Scope_SCOPE_FLOOD, node.host.ID())
+		require.Eventually(t, func() bool { return isFlooded(nonce) }, p2ptest.Timeout, time.Millisecond)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -38,7 +37,7 @@ func (g *Gossip) ObserveCommits(state *chain.State, lastCommit, recorded *chain.
 
 // observeCommit dates every commit alike, or the quorum that decided would outlast the other signers.
 func (g *Gossip) observeCommit(validators *chain.ValidatorSet, commit *chain.VoteGroup) {
-	g.detector.observeSigners(validators, commit.Signers, platform.ReadBootClock()-g.params.BlockInterval())
+	g.detector.observeSigners(validators, commit.Signers, g.readBootClock()-g.params.BlockInterval())
 }
 
 // receiveStatements takes no reachability from a partial poll, since those who were not asked would look absent.
@@ -57,7 +56,7 @@ func (g *Gossip) receiveStatements(statements []Statement, isPartial bool) {
 }
 
 func (g *Gossip) updateReachability(isNewHeight bool) {
-	now, validators := platform.ReadBootClock(), g.current.Validators
+	now, validators := g.readBootClock(), g.current.Validators
 	if g.statements.canVote() {
 		g.detector.observeValidator(g.host.GetValidator(), now)
 	}

@@ -51,7 +51,7 @@ func (p *poller) deferStatement(root chain.Hash, deliver func([]signedStatement)
 	}
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
-	check.pending = append(check.pending, pendingStatement{root, platform.ReadBootClock(), deliver})
+	check.pending = append(check.pending, pendingStatement{root, p.readBootClock(), deliver})
 	select {
 	case check.wakeUp <- struct{}{}:
 	default:
@@ -85,7 +85,7 @@ func (p *poller) runSignerCheck(ctx context.Context) {
 // releaseStatements returns the statements that must still wait. In an overload an answer counts for the overload
 // delay, since more pings would add to it.
 func (p *poller) releaseStatements(waiting []pendingStatement) []pendingStatement {
-	now, overloadDelay := platform.ReadBootClock(), p.host.GetOverloadDelay()
+	now, overloadDelay := p.readBootClock(), p.host.GetOverloadDelay()
 	confirmedUntil := now - p.signerCheck.probe.GetAnswerAge() + overloadDelay
 	waiting = slices.DeleteFunc(waiting, func(pending pendingStatement) bool {
 		isConfirmed, age := pending.challengedAt <= confirmedUntil, now-pending.challengedAt

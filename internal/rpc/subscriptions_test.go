@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -142,9 +144,32 @@ func TestSubscriptionLimitsAndRemoval(t *testing.T) {
 		time.Millisecond)
 }
 
-// The subscriber reads nothing while 80 MB of events commit, which no socket buffer holds.
+type noWriteTimeoutListener struct{ net.Listener }
+
+func (l noWriteTimeoutListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return noWriteTimeoutConn{conn}, err
+}
+
+type noWriteTimeoutConn struct{ net.Conn }
+
+func (noWriteTimeoutConn) SetWriteDeadline(time.Time) error { return nil }
+
+// serveWithoutWriteTimeout moves n.url to a second listener, whose connections ignore write deadlines.
+func (n *testNode) serveWithoutWriteTimeout() {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.t, err)
+	p2ptest.RunInBackground(n.t, func(ctx context.Context) error {
+		return n.server.Serve(ctx, noWriteTimeoutListener{listener})
+	})
+	n.url = "http://" + listener.Addr().String()
+}
+
+// The subscriber reads nothing while 80 MB of events commit, which no socket buffer holds. On a busy machine that
+// outlasts the write timeout, which would close the connection before the lag reaches its limit.
 func TestSlowSubscriberGetsGaplessPrefixThenError(t *testing.T) {
 	node := startTestNode(t, 1)
+	node.serveWithoutWriteTimeout()
 	socket := node.subscribe("tm.event='NewBlock'")
 	for range 40 {
 		node.commitBlock([][]byte{make([]byte, 1_500_000)})
