@@ -11,6 +11,8 @@ const (
 	feeSampleCount = 16
 	// maxShareDoublings bounds what all nodes together send if blocks shrink for another reason than a lack of demand.
 	maxShareDoublings = 4
+	// extendedResendIntervalBlocks bounds the traffic for transactions that no proposer takes.
+	extendedResendIntervalBlocks = 5
 )
 
 // demand tells when the next blocks would take more from this node than its share of the last ones.
@@ -19,6 +21,8 @@ type demand struct {
 	medianPriority float64
 	// smallBlockCount is the number of consecutive blocks with less than half of the average size.
 	smallBlockCount int
+	// omittingBlockCount is the number of consecutive blocks that had room for local transactions, but took none.
+	omittingBlockCount int
 }
 
 // estimateMedianPriority must precede the execution of transactions, after which the application gives no fees.
@@ -56,4 +60,20 @@ func (m *Mempool) computeMinResendBytes(blockBytes, validatorCount int) int {
 	}
 	m.smallBlockCount++
 	return min(int(m.blockBytes), int(m.blockBytes)/validatorCount<<min(m.smallBlockCount-1, maxShareDoublings))
+}
+
+// computeExtendedResendBytes follows each block of a plain application. If proposers refuse or omit all that
+// resendBytes covers, later transactions still wait there for unseen predecessors. So one resend in each interval
+// gets the budget of the whole interval, and at least a validator's share of a proposer's inbox.
+func (m *Mempool) computeExtendedResendBytes(resendBytes, validatorCount int, isOmitted bool) int {
+	if !isOmitted {
+		m.omittingBlockCount = 0
+		return resendBytes
+	}
+	if m.omittingBlockCount++; m.omittingBlockCount%extendedResendIntervalBlocks != 0 {
+		return resendBytes
+	}
+	// Backup requests share the connection's queue.
+	limitBytes := min(maxInboxBlocks*m.maxBlockBytes, transactionLimits.MaxQueueBytes/2)
+	return max(resendBytes, limitBytes/validatorCount, min(limitBytes, extendedResendIntervalBlocks*resendBytes))
 }

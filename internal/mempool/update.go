@@ -104,6 +104,9 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 		forwardedHeight = m.height
 		// New transactions wait for the old ones, so a backlog that is never congestion must fit.
 		resendBytes += minBacklogBytes
+		hadRoom := isCurrent && !wasStalled && !mayBeFull(blockBytes, m.maxBlockBytes)
+		isOmitted := hadRoom && localBytes == 0 && m.local.count > 0
+		resendBytes = m.computeExtendedResendBytes(resendBytes, state.Validators.Len(), isOmitted)
 	}
 	m.requeueForwardedUpTo(forwardedHeight, resendBytes)
 	m.requeueHigherFees(forwardedHeight)

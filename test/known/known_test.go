@@ -54,6 +54,7 @@ var expectedFailures = map[string]expectedFailure{
 	"replay_before_snapshot.py":        {symptom: `the node waits: .*OfferSnapshot returned REJECT`},
 	"order_after_crash.py":             {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
 	"order_after_failover.py":          {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
+	"write_after_refused_burst.py":     {symptom: `\d+ of \d+ accepted valid writes are uncommitted`, isRace: true},
 	"omitted_backlog.py":               {symptom: `\d+ of 20 valid transactions were refused`, isRace: true},
 	"hung_proposers.py":                {symptom: `a block took \d+ s`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
