@@ -14,12 +14,14 @@ import (
 type stockArrival struct {
 	KeyImport
 	key registry.Key
+	// mayBeStale means that the key may still have a lease or a complete record from before another cluster used it.
+	mayBeStale bool
 }
 
 func listStockArrivals(keys []registry.Key, imports []KeyImport) (arrivals []stockArrival) {
 	for index, key := range keys {
 		if key.Stock {
-			arrivals = append(arrivals, stockArrival{imports[index], key})
+			arrivals = append(arrivals, stockArrival{KeyImport: imports[index], key: key})
 		}
 	}
 	return arrivals
@@ -34,6 +36,7 @@ func (s stockArrival) isObsolete() bool {
 func (a *Admin) planStockArrivals(
 	ctx context.Context, next *change, arrivals []stockArrival, awaitsHistory bool,
 ) error {
+	a.planUnrecordedReturns(ctx, next, arrivals, awaitsHistory)
 	current, hasNewKey := a.GetRegistry(), false
 	isChainWatched := map[string]bool{}
 	for id := range current.FindWatchedKeys() {
@@ -92,6 +95,9 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 	if awaitsHistory || len(keys) == 0 {
 		return a.retireIdleKeys(ctx, newKeys)
 	}
+	if err := a.discardFormerLeases(ctx, arrivals); err != nil {
+		return err
+	}
 	// The logs keep a returning key retired until the commands below. An export since the check stays.
 	if err := a.editKeys(ctx, newKeys, func(key *registry.Key) {
 		if checked := checkedExports[key.ID()]; checked != nil && key.Export != nil && key.Export.ID == checked.ID {
@@ -117,7 +123,10 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 	if err := a.checkNotRetired(keys, after.groupByKey()); err != nil {
 		return err
 	}
-	return a.editKeys(ctx, keysWithHistory, activateUnlessExported)
+	if err := a.editKeys(ctx, keysWithHistory, activateUnlessExported); err != nil {
+		return err
+	}
+	return a.supersedeRecoveryRecords(ctx, keys)
 }
 
 // retireIdleKeys spares a key that has claimed a lease here, as after a recovery that was interrupted.

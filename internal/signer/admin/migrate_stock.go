@@ -104,6 +104,9 @@ func (a *Admin) waitForStockKeys(ctx context.Context, keys []registry.Key, optio
 		for _, key := range keys {
 			switch report := newKeyReport(key, a.GetRegistry().Cluster, statuses[key.ID()]); {
 			case !isAttached[key.ID()] && report.hasKeyHolder:
+			case slices.ContainsFunc(statuses[key.ID()], hasActiveStop):
+				waiting[key.Name] = fmt.Sprintf("`haltsafe signer resume --chain-id %s --key %s` with the target's home, "+
+					"once the other signer that has used this key is stopped for good", key.ChainID, key.Name)
 			case !report.CanSign:
 				waiting[key.Name] = report.describeFence()
 			case report.NodeCount == 0:

@@ -1,0 +1,102 @@
+//go:build integration
+
+package stock
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+const recoverBackScript = "haltsafe signer recover --home next/admin --to cluster/admin --prepare"
+
+// TestReturnToFormerCluster brings a key from cluster next to one whose home does not show that it went there.
+func TestReturnToFormerCluster(t *testing.T) {
+	t.Parallel()
+	executable := testnettest.BuildBinary(t)
+	for name, run := range map[string]func(*mockNetwork){
+		"ObsoleteRecordIsNotExported":    exportAfterRecoveryBack,
+		"RecoveryRecordDoesNotRetireKey": mergeRecoveryRecordAfterReturn,
+		"MigrationEndsStop":              migrateToStoppedCluster,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := &mockNetwork{network: newNetwork(t, executable, "v0.38.27", 0)}
+			n.startCluster("next")
+			run(n)
+		})
+	}
+}
+
+func (n *network) killCluster(directory string) {
+	for _, name := range replicaNames {
+		n.killReplica[directory+"/"+name]()
+	}
+}
+
+// recoverFromCopy leaves the key signing in cluster next, and the record of that only in the home "copy".
+func (n *mockNetwork) recoverFromCopy() {
+	n.startSigning()
+	n.getClusterStatus("cluster")
+	n.killCluster("cluster")
+	const recoverScript = "haltsafe signer recover --home copy --to next/admin"
+	n.Run("cp -a cluster/admin copy; " + recoverScript + " --prepare")
+	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+	n.Run(recoverScript)
+	n.followChain(2)
+	n.startReplicas(replicaNames...)
+	n.waitForReplicas("cluster")
+	n.waitForStatus("another signer has used this key")
+}
+
+func exportAfterRecoveryBack(n *mockNetwork) {
+	var isRPCDown atomic.Bool
+	n.createChain(n.generateKey("validator"), 1)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(func(result string) string {
+		if isRPCDown.Load() {
+			return "invalid"
+		}
+		return result
+	}))
+	n.waitForRegistry(`"height": 13`)
+	n.requireClaim()
+	n.Run(migrateScript + " --prepare")
+	n.killCluster("next")
+	n.Run(recoverBackScript)
+	require.True(n.t, n.getClusterStatus("cluster").Keys[0].Activated, "an RPC has confirmed the lease")
+
+	// The first cluster keeps its lease and its view, as in a pause, while another signer uses the key.
+	isRPCDown.Store(true)
+	for range 30 {
+		n.chain.AddBlock(time.Now())
+	}
+	n.Run(recoverBackScript)
+	n.requireFailure(exportScript+"cluster/admin", "it needs a lease first")
+	n.restartReplicas("cluster", "true")
+	n.requireFailure(exportScript+"cluster/admin", "it needs a lease first")
+}
+
+func mergeRecoveryRecordAfterReturn(n *mockNetwork) {
+	n.recoverFromCopy()
+	n.killCluster("next")
+	n.Run(recoverBackScript)
+	// This command needs a majority, to which it delivers the copy's registry.
+	n.Run("haltsafe key generate other --home copy --chain-id other-1 --stock")
+	for _, key := range n.getClusterStatus("cluster").Keys {
+		require.Nil(n.t, key.Export, key.Name)
+	}
+	require.NoError(n.t, n.resumeKeys("cluster", "--key validator"))
+}
+
+func migrateToStoppedCluster(n *mockNetwork) {
+	n.recoverFromCopy()
+	n.Run("haltsafe key migrate --home next/admin --to cluster/admin --timeout 60s")
+	shell.WaitUntil(n.t, "the target signs without an election", func() bool { return n.requestPrevote() != nil })
+	n.requireRetired("next")
+}
