@@ -68,8 +68,9 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 
-	"order_after_shared_transaction.py":  {symptom: `a write executed before \d+ earlier`, isRace: true},
-	"snapshot_across_postponed_reset.py": {symptom: `[1-9]\d* slots were signed twice`},
+	"order_after_shared_transaction.py":   {symptom: `a write executed before \d+ earlier`, isRace: true},
+	"snapshot_across_postponed_reset.py":  {symptom: `[1-9]\d* slots were signed twice`},
+	"stock_recovery_from_older_backup.py": {symptom: `the old cluster has the record of the recovery: False`},
 }
 
 func TestKnownIssuesShow(t *testing.T) {
