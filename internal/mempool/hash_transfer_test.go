@@ -116,3 +116,12 @@ func TestMalformedHashRepliesAreIgnored(t *testing.T) {
 	require.Empty(t, fetchRecords(true))
 	require.Empty(t, fetchRecords(false))
 }
+
+func TestRecordBelowFirstHeightIsRefusedWithoutDatabase(t *testing.T) {
+	mempool := startRecordingMempools(t, &testBlocks{})[0]
+	for _, height := range []int64{0, -1} {
+		records, err := mempool.readRecords(nil, heightRange{height, 1})
+		require.ErrorContains(t, err, "expected at least 1")
+		require.Empty(t, records)
+	}
+}

@@ -157,6 +157,9 @@ func (m *Mempool) readRecords(database *hashDatabase, heights heightRange) (reco
 }
 
 func (m *Mempool) readRecord(database *hashDatabase, height int64) (record []byte, err error) {
+	if height < 1 {
+		return nil, fmt.Errorf("height is %d, expected at least 1", height)
+	}
 	if len(database.listGaps(heightRange{height, height + 1})) == 0 {
 		record, err = database.loadRecord(height)
 		m.pruned.detectDamage(err)
