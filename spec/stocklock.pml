@@ -66,6 +66,12 @@ inline request_precommit(round, block) {
 			precommits[3 * round + validator] = block;
 			key_lock = (node < 2 -> node_locks[node] : key_lock);
 			has_reconnected = has_reconnected && node >= 2
+#ifdef LATE_PRECOMMIT_COUNTS
+		/* One replica has recorded it, and a peer proof, a resume or a migration completes it below the mark. */
+		:: node < 2 && marks[0] > 2 * round + 2 && precommits[3 * round] == NONE ->
+			precommits[3 * round] = block;
+			key_lock = (node_locks[node] > key_lock -> node_locks[node] : key_lock)
+#endif
 		:: else
 		fi;
 		is_forked = is_committed(1) && is_committed(2);

@@ -52,6 +52,7 @@ func TestStockLock(t *testing.T) {
 		{"no fork, although the key's nodes lose their data", "", holds},
 		{"a restarted node can follow a later polka", "PROBE_RESTARTED_NODE_UNLOCKS", "has_reconnected"},
 		{"no lock rule", "NO_LOCK_RULE", forked},
+		{"a precommit is completed after a later prevote", "LATE_PRECOMMIT_COUNTS", forked},
 		{"a node stays exempt on a new connection", "EXEMPTION_OUTLASTS_CONNECTION", forked},
 	})
 }

@@ -4,11 +4,13 @@ package stock
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
@@ -70,9 +72,11 @@ func (n *network) attachProbe(directory, replica, flags string) *probe {
 }
 
 // startSigning generates the key, and has it sign three blocks.
-func (n *mockNetwork) startSigning() {
-	n.createChain(n.generateKey("validator"), 1)
-	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+func (n *mockNetwork) startSigning() { n.signFirstBlocks(n.generateKey("validator"), "a") }
+
+func (n *mockNetwork) signFirstBlocks(key chain.PublicKey, replica string) {
+	n.createChain(key, 1)
+	n.node = n.attachProbe("cluster", replica, "--rpc "+n.rpcURL)
 	// The first lease has begun at block 1, and its claim floor is stored.
 	n.waitForRegistry(`"height": 13`)
 	require.Equal(n.t, 3, n.followChain(3))
@@ -92,6 +96,26 @@ func (p *probe) requestVote(
 		return nil
 	}
 	return vote
+}
+
+// waitForSignature repeats a request at height 5 until it is signed.
+func (p *probe) waitForSignature(step cmtproto.SignedMsgType, round int32, block chain.BlockID) (vote *cmtproto.Vote) {
+	p.network.t.Helper()
+	shell.WaitUntil(p.network.t, "the vote is signed", func() bool {
+		vote = p.requestVote(step, 5, round, block)
+		return vote != nil
+	})
+	return vote
+}
+
+// waitForRefusal repeats a request at height 5 until the signer answers, which must not be with a signature.
+func (p *probe) waitForRefusal(step cmtproto.SignedMsgType, round int32, block chain.BlockID) {
+	p.network.t.Helper()
+	shell.WaitUntil(p.network.t, "the vote is refused", func() bool {
+		err := p.SignVote(chainID, newVote(step, 5, round, block))
+		require.Error(p.network.t, err, "the %v of round %d was signed", step, round)
+		return errors.As(err, new(*privval.RemoteSignerError))
+	})
 }
 
 func (n *mockNetwork) requestPrevote() *cmtproto.Vote {

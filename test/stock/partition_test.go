@@ -96,34 +96,43 @@ func startProxiedNetwork(stopped *network) *proxiedNetwork {
 	return n
 }
 
+// routeThroughOwnProxy restarts the replica at index, all of whose connections then pass through its own proxy. It
+// returns once each of nodes has the prevote of round 0.
+func (n *proxiedNetwork) routeThroughOwnProxy(index int, nodes ...*probe) {
+	for offset := range 2 {
+		require.NoError(n.t, n.listeners[(index+1+offset)%3].Close())
+	}
+	n.killReplicas(replicaNames[index])
+	n.startProxiedReplica(index)
+	for _, node := range nodes {
+		node.waitForSignature(cmtproto.PrevoteType, 0, blockX)
+	}
+}
+
+// recordVote starts request, and returns once the log of the isolated replica at index has changed.
+func (n *proxiedNetwork) recordVote(index int, request func() *cmtproto.Vote) <-chan *cmtproto.Vote {
+	script := "cksum cluster/" + replicaNames[index] + "/data/log.[01]"
+	checksums, votes := n.Run(script), make(chan *cmtproto.Vote, 1)
+	go func() { votes <- request() }()
+	shell.WaitUntil(n.t, "the replica has recorded the vote", func() bool { return n.Run(script) != checksums })
+	return votes
+}
+
 // missPrecommit disconnects the key holder at loserIndex, which accepts the vote of requestRival while its peers sign
 // a precommit. It returns that key holder's node, and the precommit.
 func (n *proxiedNetwork) missPrecommit(
 	loserIndex int, requestRival func(*probe) *cmtproto.Vote,
 ) (*probe, *cmtproto.Vote) {
-	t := n.t
 	primary := n.attachProbe("cluster", replicaNames[1-loserIndex], "")
 	standby := n.attachProbe("cluster", replicaNames[loserIndex], "")
-
-	// From now on, all of the loser's connections pass through its own proxy.
-	require.NoError(t, n.listeners[1-loserIndex].Close())
-	require.NoError(t, n.listeners[2].Close())
-	n.killReplicas(replicaNames[loserIndex])
-	n.startProxiedReplica(loserIndex)
-	standby.waitForSigner()
-	for _, node := range []*probe{standby, primary} {
-		require.NotNil(t, node.requestVote(cmtproto.PrevoteType, 5, 0, blockX))
-	}
-	// The standby is active, so the loser accepts its vote while the primary waits to take over.
+	n.routeThroughOwnProxy(loserIndex, standby, primary)
 	n.mutexes[loserIndex].Lock()
-	rivals := make(chan *cmtproto.Vote, 1)
-	go func() { rivals <- requestRival(standby) }()
-	precommit := primary.requestVote(cmtproto.PrecommitType, 5, 0, blockX)
+	rivals := n.recordVote(loserIndex, func() *cmtproto.Vote { return requestRival(standby) })
+	precommit := primary.waitForSignature(cmtproto.PrecommitType, 0, blockX)
 	n.mutexes[loserIndex].Unlock()
-	require.NotNil(t, precommit)
-	require.Nil(t, <-rivals)
+	require.Nil(n.t, <-rivals)
 	standby.waitForSigner()
-	require.Nil(t, requestRival(standby))
+	require.Nil(n.t, requestRival(standby))
 	return standby, precommit
 }
 
@@ -179,17 +188,46 @@ func TestPeerProofCompletesNoRefusedPrevote(t *testing.T) {
 		status, _ := n.Try("haltsafe signer status --home cluster/admin") // fails unless it is ready
 		return strings.Contains(status, "a polka that justifies")
 	})
-	shell.WaitUntil(t, "the witness has a peer proof", func() bool {
-		status := n.getClusterStatus("cluster")
-		_, isFenced := status.Keys[0].Fences["w"]
-		return status.Replicas[2].Reachable && !isFenced
-	})
+	n.waitForPeerProof(2)
 	for range 10 {
 		require.Nil(t, requestRivalPrevote(standby), "the key has prevoted against its lock")
 		time.Sleep(100 * time.Millisecond) // the interval between two forwards of a vote
 	}
 	standby.waitForSigner()
 	standby.requireLockedPrevote(2, blockY)
+}
+
+// TestQueryAnswerCompletesNoRefusedPrevote pauses the links until b takes its peers for dead, and queries the slot.
+func TestQueryAnswerCompletesNoRefusedPrevote(t *testing.T) {
+	t.Parallel()
+	n := newProxiedNetwork(t)
+	standby, _ := n.missPrecommit(1, requestRivalPrevote)
+	n.startProxy(0)
+	n.startProxy(2)
+	n.restartWithPeerProof(2)
+	for _, setMutex := range []func(*sync.RWMutex){(*sync.RWMutex).Lock, (*sync.RWMutex).Unlock} {
+		for index := range n.mutexes {
+			setMutex(&n.mutexes[index])
+		}
+		// A pause of 2 s would need new peer proofs.
+		for start := time.Now(); time.Since(start) < 1500*time.Millisecond; time.Sleep(100 * time.Millisecond) {
+			require.Nil(t, requestRivalPrevote(standby), "the key has prevoted against its lock")
+		}
+	}
+}
+
+func (n *proxiedNetwork) restartWithPeerProof(index int) {
+	n.killReplicas(replicaNames[index])
+	n.startProxiedReplica(index)
+	n.waitForPeerProof(index)
+}
+
+func (n *proxiedNetwork) waitForPeerProof(index int) {
+	shell.WaitUntil(n.t, "replica "+replicaNames[index]+" has a peer proof", func() bool {
+		status := n.getClusterStatus("cluster")
+		_, isFenced := status.Keys[0].Fences[replicaNames[index]]
+		return status.Replicas[index].Reachable && !isFenced
+	})
 }
 
 func TestFirstKeyHolderRepeatsWinnerOfSplit(t *testing.T) {

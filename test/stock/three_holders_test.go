@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 // startThreeKeyHolders runs w as a third key holder with the network's node, and returns the node of b.
@@ -19,10 +18,7 @@ func startThreeKeyHolders(t *testing.T) (*proxiedNetwork, *probe) {
 	stopped.Run(fmt.Sprintf("rm -r cluster; haltsafe signer init --dir cluster --name cluster "+
 		"--replica a=%[1]s:26680 --replica b=%[1]s:26681 --replica w=%[1]s:26682", stopped.GetHost(0)))
 	n := startProxiedNetwork(stopped)
-	n.createChain(n.getClusterStatus("cluster").Keys[0].PublicKey, 1)
-	n.node = n.attachProbe("cluster", "w", "--rpc "+n.rpcURL)
-	n.waitForRegistry(`"height": 13`)
-	require.Equal(t, 3, n.followChain(3))
+	n.signFirstBlocks(n.getClusterStatus("cluster").Keys[0].PublicKey, "w")
 	return n, n.attachProbe("cluster", "b", "--rpc "+n.rpcURL)
 }
 
@@ -30,22 +26,14 @@ func startThreeKeyHolders(t *testing.T) (*proxiedNetwork, *probe) {
 // loseDecidingLog returns the node of b.
 func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
 	n, standby := startThreeKeyHolders(t)
-	// From now on, all of b's connections pass through its own proxy.
-	require.NoError(t, n.listeners[0].Close())
-	require.NoError(t, n.listeners[2].Close())
-	n.killReplicas("b")
-	n.startProxiedReplica(1)
-	standby.waitForSigner()
-	for _, node := range []*probe{standby, n.node} {
-		require.NotNil(t, node.requestVote(cmtproto.PrevoteType, 5, 0, blockX))
-	}
+	n.routeThroughOwnProxy(1, standby, n.node)
 	n.mutexes[1].Lock()
-	rivals := make(chan []byte, 1)
-	go func() { rivals <- requestNilPrecommit(standby) }()
-	precommit := n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX)
+	rivals := n.recordVote(1, func() *cmtproto.Vote {
+		return standby.requestVote(cmtproto.PrecommitType, 5, 0, chain.BlockID{})
+	})
+	n.node.waitForSignature(cmtproto.PrecommitType, 0, blockX)
 	n.killReplicas("w", "a", "b")
 	n.mutexes[1].Unlock()
-	require.NotNil(t, precommit)
 	require.Nil(t, <-rivals)
 
 	require.NoError(t, n.listeners[1].Close())
@@ -104,9 +92,7 @@ func TestSuccessiveLogLossesHideNoTie(t *testing.T) {
 	n.startProxiedReplica(0)
 	acceptor.waitForSigner()
 	for _, node := range []*probe{loser, n.node, acceptor} {
-		shell.WaitUntil(t, "each replica has the prevote", func() bool {
-			return node.requestVote(cmtproto.PrevoteType, 5, 0, blockX) != nil
-		})
+		node.waitForSignature(cmtproto.PrevoteType, 0, blockX)
 	}
 	n.mutexes[1].Lock()
 	n.inboundMutexes[2].Lock()

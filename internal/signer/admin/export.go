@@ -272,7 +272,8 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 		isWithheld := found && isUnissuedAgainstLock(vote, record.Lock)
 		switch {
 		case slot != record.HighWaterMark:
-			if found && !isWithheld {
+			isLate := vote.Ballot != lease.BallotIssued && lease.LocksPrevoteUpTo(vote.Message, record.HighWaterMark)
+			if found && !isWithheld && !isLate {
 				export.EarlierVotes = append(export.EarlierVotes, vote.Message)
 			}
 		case isWithheld && (e.shownHeight >= slot.Height || !mayNeedVote(statuses, slot.Height)):

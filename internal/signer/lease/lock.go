@@ -24,6 +24,14 @@ func (p Polka) Merge(other Polka) Polka {
 	return p
 }
 
+// LocksPrevoteUpTo reports whether vote is a precommit for a block, and a prevote slot after it is at or below mark.
+func LocksPrevoteUpTo(vote chain.Message, mark chain.Position) bool {
+	// mark.Round-1 cannot overflow, unlike vote.Round+1.
+	mark.Round--
+	prevote := chain.Position{Height: vote.Height, Round: vote.Round, Step: chain.StepPrevote}
+	return vote.Step == chain.StepPrecommit && !vote.Block.IsNil() && mark.Compare(prevote) >= 0
+}
+
 // NodeLocks has the last request to precommit a block on each of the connections that have made one most recently, the
 // oldest first. A request counts only for its own connection: on the next one, the node may have lost its data.
 type NodeLocks [8]NodeRequest

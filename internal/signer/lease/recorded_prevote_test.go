@@ -40,6 +40,18 @@ func TestLaterLockJustifiesNoRefusedPrevote(t *testing.T) {
 	require.Empty(t, n.signed[recordedPrevote])
 }
 
+func TestQueryAnswerJustifiesNoRefusedPrevote(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.recordRefusedPrevote(t)
+	witness := cluster.Restart(witnessIndex, nil, "")
+	n.Advance(time.Second)
+	n.IsHeld = func(from, to *signertest.Process) bool { return from == witness && to == cluster.Replicas[1] }
+	n.repeatVote(cluster.Replicas[1], recordedPrevote, otherBlock)
+	n.IsHeld = nil
+	require.Equal(t, protocol.OutcomeClosed, n.repeatVote(cluster.Replicas[1], recordedPrevote, otherBlock))
+	require.Empty(t, n.signed[recordedPrevote])
+}
+
 func TestRefusedPrevoteNeedsPolkaAfterRestarts(t *testing.T) {
 	for name, restartedIndexes := range map[string][]int{
 		"a": {0}, "b": {1}, "w": {witnessIndex}, "each": {witnessIndex, 0, 1}, "resume": nil,

@@ -46,7 +46,8 @@ type slot struct {
 	waiters     []*request
 	task        *SignatureTask
 	issueWrite  writeState
-	// isJustified means that an acknowledgement has shown that a stock prevote has passed the lock check.
+	// isJustified means that an acknowledgement has shown that a stock prevote has passed the lock check, or that a
+	// late precommit has a majority without this replica.
 	isJustified bool
 	// isRefusedForLock means that refuseWithheld has answered a request.
 	isRefusedForLock bool

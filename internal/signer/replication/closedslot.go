@@ -44,7 +44,7 @@ func (r *Replica) answerQuery(peer *peer, key *keyState, entry *safety.Entry, qu
 	switch {
 	case entry == nil && query.Compare(key.GetHighWaterMark()) > 0:
 		answer.Refusal = protocol.OutcomeExpired
-	case entry == nil:
+	case entry == nil || isWithheldPrecommit(entry):
 		answer.Refusal = protocol.OutcomeClosed
 	default:
 		r.forwardEntry(r.getOtherPeer(peer), key, entry)
@@ -52,6 +52,10 @@ func (r *Replica) answerQuery(peer *peer, key *keyState, entry *safety.Entry, qu
 			return // The acknowledgement follows the write.
 		}
 		answer.SignPayload = entry.SignPayload
+		if key.isLockablePrevote(entry.Position) {
+			// The StockNode of the query would state that this replica has checked the prevote against its lock.
+			answer.AcceptRequest = entry.AcceptRequest
+		}
 		answer.Durable = true
 		answer.Issued = entry.IsIssued()
 		answer.Lock = key.getHighestLock(entry.Position)

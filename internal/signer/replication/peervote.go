@@ -31,15 +31,21 @@ func (r *Replica) forwardOpenVotes(peer *peer, key *keyState) {
 	}
 }
 
-// acknowledgeVote tells a key-holding peer that this replica holds the vote of request durably.
+// acknowledgeVote tells a key-holding peer that this replica holds the vote of request durably. It refuses a
+// withheld precommit instead.
 func (r *Replica) acknowledgeVote(peer *peer, key *keyState, entry *safety.Entry, request *protocol.AcceptRequest) {
 	if r.config.Witnesses[peer.index] {
 		return
 	}
 	vote := protocol.PeerVote{AcceptRequest: *request, Durable: true}
-	if key.isLockablePrevote(entry.Position) {
+	switch {
+	case key.isLockablePrevote(entry.Position):
 		vote.AcceptRequest, vote.Issued = entry.AcceptRequest, entry.IsIssued()
 		vote.Lock = key.getHighestLock(entry.Position)
+	case isWithheldPrecommit(entry):
+		vote.Durable, vote.Refusal = false, protocol.OutcomeClosed
+	case key.Stock && entry.Step == chain.StepPrecommit:
+		vote.Issued = entry.IsIssued()
 	}
 	r.sendVote(peer, key, vote)
 }

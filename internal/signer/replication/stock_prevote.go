@@ -52,6 +52,9 @@ func (k *keyState) lacksJustification(vote *protocol.AcceptRequest, waiters []*r
 // precommit that they have both missed was signed.
 func (k *keyState) noteAcknowledgement(sender safety.Sender, vote *protocol.PeerVote, entry *safety.Entry) {
 	k.NoteAcknowledged(sender, vote, entry)
+	if entry.IsLatePrecommit() && vote.Issued {
+		getSlot(entry).isJustified = true
+	}
 	if !k.isLockablePrevote(entry.Position) {
 		return
 	}
@@ -60,9 +63,15 @@ func (k *keyState) noteAcknowledgement(sender safety.Sender, vote *protocol.Peer
 	}
 }
 
+// isWithheldPrecommit reports whether this replica must not count toward the majority of entry. The majority of a
+// precommit then shares with that of any later prevote a replica that had the lock first.
+func isWithheldPrecommit(entry *safety.Entry) bool {
+	return entry.IsLatePrecommit() && !getSlot(entry).isJustified
+}
+
 func (k *keyState) mustWithhold(entry *safety.Entry) bool {
 	if entry.IsIssued() || !k.isLockablePrevote(entry.Position) {
-		return false
+		return isWithheldPrecommit(entry)
 	}
 	slot := getSlot(entry)
 	return !slot.isJustified && k.lacksJustification(&entry.AcceptRequest, slot.waiters)
@@ -80,6 +89,9 @@ func (r *Replica) refuseWithheld(key *keyState, entry *safety.Entry) {
 	for _, waiter := range slot.waiters {
 		slot.isRefusedForLock = true
 		reason := fmt.Sprintf("the recorded %v conflicts with the key's lock", entry.Message)
+		if entry.IsLatePrecommit() {
+			reason = fmt.Sprintf("the recorded %v is unsigned, and the key may have prevoted without its lock", entry.Message)
+		}
 		r.refuseRequest(waiter, protocol.VoteReply{Outcome: protocol.OutcomeClosed, Reason: reason})
 	}
 	slot.waiters = nil

@@ -30,6 +30,10 @@ func (s *epochSlots) raiseEpochMark(position chain.Position) {
 // GetBallot returns zero unless the entry is a stock key's.
 func (e *Entry) GetBallot() lease.Ballot { return e.ballot }
 
+// IsLatePrecommit reports whether the entry is an unissued precommit for a block that this replica has accepted after
+// the key may have prevoted in a later round. That prevote was not checked against the entry's lock.
+func (e *Entry) IsLatePrecommit() bool { return e.isLate && !e.isIssued }
+
 // GetEpochNumber returns the highest number of an epoch that this log has been in.
 func (k *KeyState) GetEpochNumber() uint64 { return k.highestEpochNumber }
 
@@ -74,6 +78,7 @@ func (k *KeyState) assignBallot(entry *Entry) {
 	if k.latest.hasLease {
 		entry.ballot = lease.NewBallot(k.latest.epochNumber)
 	}
+	entry.isLate = lease.LocksPrevoteUpTo(entry.Message, k.GetHighWaterMark())
 	k.droppedVotes = slices.DeleteFunc(k.droppedVotes, isAtPosition(entry.Position))
 }
 
@@ -157,13 +162,14 @@ func (e Resumed) apply(k *KeyState) error {
 	if k.process.IsWitness {
 		return nil
 	}
+	// The mark comes first, because IsLatePrecommit depends on it.
+	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Boundary.HighWaterMark})
 	for _, message := range e.Boundary.Votes {
 		// Replicas that see different logs plan different boundaries, and a predecessor may have applied another one.
 		if message.Compare(k.latest.epochMark) > 0 {
 			k.acceptClosedSlot(message)
 		}
 	}
-	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Boundary.HighWaterMark})
 	for _, lock := range e.PeerLocks {
 		precommit := chain.Position{Height: lock.Height, Round: lock.Round, Step: chain.StepPrecommit}
 		if precommit.Compare(k.GetHighWaterMark()) <= 0 {
@@ -259,5 +265,6 @@ func (k *KeyState) adoptVote(vote lease.Vote, isLogComplete bool) {
 		k.droppedVotes = insertRecentVote(k.droppedVotes, vote)
 	} else if entry := k.acceptClosedSlot(vote.Message); entry != nil {
 		k.markReplicated(entry)
+		entry.isLate = entry.isLate && vote.Ballot != lease.BallotIssued
 	}
 }

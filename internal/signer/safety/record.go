@@ -21,6 +21,7 @@ type Entry struct {
 	// group is nil in an issued entry that this process has not accepted itself.
 	group    *Group
 	isIssued bool
+	isLate   bool
 	ballot   lease.Ballot
 	// isHeld marks the replicas, this one included, whose incarnation in the group holds the vote durably.
 	isHeld [protocol.MaxReplicas]bool
