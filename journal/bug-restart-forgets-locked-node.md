@@ -8,4 +8,12 @@ prevote is replaced by the locked one, which closes the slot. A chain that needs
 **Cause:** Only the replicas' memory says which nodes have locked, so the substitute no longer waits for a connection to the port.
 It is a regression: 2c8fdea has no lock, and does not halt.
 
-**Open:** No fix was attempted. Opening the port and restarting the node resumes the chain. Neither did so alone.
+**Fix:** A replica that has not itself accepted the lock's precommit from a node takes every node as possibly locked. The slot then stays open
+until the port answers, or the node restarts and repeats its precommit.
+
+**Tests:** `test/stock` `TestMockChain`: `ResumeKeepsLockedSlotOpen` and `MigrationKeepsLockedSlotOpen`. `signer/lease` `TestSubstituteAfterResumeNeedsPeerPort`.
+
+**Cost:** On such a replica, a node that never locked also gets the substitute only after a connection to its peer port.
+
+**Open:** While the port is unreachable, the chain still waits for that restart, which the script now shows. Privval cannot tell a locked node
+that has reconnected from one that has lost its data.

@@ -22,6 +22,6 @@ asks for another prevote, it gets the locked one through its peer port.
 **Regression:** A model that checked the fix halted a chain on v1.0.1, by restarting the replica of a locked node whose peer port it could not
 reach. The substitute had closed the slot, so a restart of the node did not help. Such a node now gets a substitute only after a connection
 to that port has succeeded (`ClosedPeerPortKeepsLockedSlotOpen`). A port that accepts the connection and then refuses the peer must still be opened.
-So must an unreachable one [after a migration or a restart of all replicas](bug-restart-forgets-locked-node.md).
+[A later fix](bug-restart-forgets-locked-node.md) covers a migration and a restart of all replicas.
 
 **Rejected:** Revoking the attachment's exemption. The peers' messages would bring it back, and a replica that is down sees no connection end.

@@ -63,7 +63,7 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_lost_extension.py":          {symptom: `the other validator lacks the key's precommit`},
 	"stock_lock_in_upgrade.py":         {symptom: `the key has prevoted against its lock`},
 	"stock_partial_lock.py":            {symptom: `no block within 30 s of the refused prevote`, isRace: true},
-	"stock_restart_in_lock.py":         {symptom: `no block within 30 s of the refused prevote`, isRace: true},
+	"stock_restart_in_lock.py":         {symptom: `no block within 30 s .* after a restart of the node`, isRace: true},
 	"stock_partitioned_upgrade.py":     {symptom: `is_stopped=True without another signer`, isRace: true},
 	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},

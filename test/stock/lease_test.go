@@ -35,6 +35,8 @@ var leaseTests = map[string]func(*mockNetwork){
 	"StandbyDoesNotPrevoteAgainstLock":   prevoteAgainstLock,
 	"RestartedNodeIsBoundByLock":         prevoteAfterNodeRestart,
 	"ClosedPeerPortKeepsLockedSlotOpen":  reconnectWithoutPeerPort,
+	"ResumeKeepsLockedSlotOpen":          resumeWithoutPeerPort,
+	"MigrationKeepsLockedSlotOpen":       migrateWithoutPeerPort,
 	"LaterPolkaEndsLockAfterMigration":   prevoteAfterLaterPolka,
 	"KeyWithoutRPCRefusesDistantHeights": requestDistantHeight,
 }
@@ -263,9 +265,8 @@ func (n *mockNetwork) lockBlock() {
 // requireLockedPrevote asks for a prevote for block, and expects the slot to get the locked one.
 func (p *probe) requireLockedPrevote(round int32, block chain.BlockID) {
 	p.network.t.Helper()
-	require.Nil(p.network.t, p.requestVote(cmtproto.PrevoteType, 5, round, block))
-	p.waitForSigner()
-	require.NotNil(p.network.t, p.requestVote(cmtproto.PrevoteType, 5, round, blockX))
+	p.waitForRefusal(cmtproto.PrevoteType, round, block)
+	p.waitForSignature(cmtproto.PrevoteType, round, blockX)
 }
 
 func prevoteAgainstLock(n *mockNetwork) {
@@ -311,8 +312,31 @@ func prevoteAfterNodeRestart(n *mockNetwork) {
 func reconnectWithoutPeerPort(n *mockNetwork) {
 	n.lockBlock()
 	n.node.restartListener()
-	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, chain.BlockID{}))
-	n.waitForStatus("Restart the node")
+	n.requireOpenSlotAfterRefusal("cluster")
+}
+
+func resumeWithoutPeerPort(n *mockNetwork) {
+	n.lockBlock()
+	n.restartCluster("true")
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	n.requireOpenSlotAfterRefusal("cluster")
+}
+
+func migrateWithoutPeerPort(n *mockNetwork) {
+	n.lockBlock()
+	n.startCluster("next")
+	n.migrateKey()
+	n.requireOpenSlotAfterRefusal("next")
+}
+
+// requireOpenSlotAfterRefusal expects the locked node, which has no peer port, to get its nil prevote after a restart.
+func (n *mockNetwork) requireOpenSlotAfterRefusal(directory string) {
+	shell.WaitUntil(n.t, "the status asks for a restart", func() bool {
+		n.node.waitForRefusal(cmtproto.PrevoteType, 1, chain.BlockID{})
+		status, _ := n.Try("haltsafe signer status --home " + directory + "/admin") // fails unless it is ready
+		return strings.Contains(status, "Restart the node")
+	})
 	n.node.restartListener()
 	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
 	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, chain.BlockID{}))

@@ -45,6 +45,8 @@ type network struct {
 	totalPower int64
 	// nodeID is that of the node that sends the next requests.
 	nodeID uint64
+	// reachesPeerPort is that of the next requests.
+	reachesPeerPort bool
 	// connections has those of the latest requests to each process, which can still get a reply.
 	connections map[*signertest.Process][]replication.ConnectionID
 }
@@ -167,16 +169,20 @@ func (n *network) sendVote(
 	})
 	block.Time = int64(n.Now + n.clockOffset)
 	request := protocol.VoteRequest{ID: 1}
-	request.StockNode = n.nodeID
+	request.StockNode, request.ReachesPeerPort = n.nodeID, n.reachesPeerPort
 	request.Message = chain.Message{Position: position, Block: block}
 	if position.Step == chain.StepProposal {
 		request.POLRound = -1
 	}
-	process.Send(connection, &protocol.NodeFrame{
-		Key:      testKey.ID(),
-		Control:  &protocol.NodeControl{Hello: &protocol.Hello{}},
-		Requests: []protocol.VoteRequest{request},
-	})
+	// As in package privval, the frame is not encoded, which would drop ReachesPeerPort.
+	if !process.IsStopped {
+		process.HandleNodeFrame(n.Now, connection, &protocol.NodeFrame{
+			Key:      testKey.ID(),
+			Control:  &protocol.NodeControl{Hello: &protocol.Hello{}},
+			Requests: []protocol.VoteRequest{request},
+		})
+		process.Step()
+	}
 	n.connections[process] = append(n.connections[process], connection)
 	if open := n.connections[process]; len(open) > 2 {
 		process.CloseConnection(open[0])

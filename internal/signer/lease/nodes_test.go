@@ -54,6 +54,19 @@ func TestNodeLockSurvivesRestartsOfEachReplica(t *testing.T) {
 	require.Equal(t, otherBlock.Hash, n.signed[prevote][0].Block.Hash)
 }
 
+func TestSubstituteAfterResumeNeedsPeerPort(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.startGenerated(3)
+	n.nodeID = primaryID
+	require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock))
+	n.restartAndResume(cluster, -1, nil)
+	n.nodeID = lease.NewConnectionID(primaryID, 4)
+	require.Equal(t, protocol.OutcomeRefused, n.repeatVote(cluster.Replicas[0], secondPrevote, nilBlock))
+	n.reachesPeerPort = true
+	require.Equal(t, protocol.OutcomeSigned, n.repeatVote(cluster.Replicas[0], secondPrevote, nilBlock))
+	require.Equal(t, polkaBlock.Hash, n.signed[secondPrevote][0].Block.Hash)
+}
+
 func TestExemptionFromLockNeedsRequestOnSameConnection(t *testing.T) {
 	holder, attachmentID := lease.NewHolder(chain.Hash{}, lease.Stop{}), lease.NewAttachmentID(standbyID)
 	precommit := chain.Message{Position: chain.Position{Height: 4, Step: chain.StepPrecommit}, Block: polkaBlock}
@@ -80,7 +93,7 @@ func TestReplicaThatMissedThePrecommitKeepsTheLock(t *testing.T) {
 		n.Isolate(b)
 		n.nodeID = primaryID
 		require.Equal(t, bothSigned, n.voteAt(a, 4, polkaBlock))
-		n.nodeID = standbyID
+		n.nodeID, n.reachesPeerPort = standbyID, true
 		if hasSplitSlot {
 			n.sendVote(b, chain.Position{Height: 4, Step: chain.StepPrecommit}, nilBlock)
 		} else {

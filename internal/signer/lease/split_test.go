@@ -63,6 +63,7 @@ func TestLostPrecommitBlocksNoPrevoteWithoutWitness(t *testing.T) {
 
 func TestResumeKeepsLockOfPeers(t *testing.T) {
 	n := newNetwork(t, largePower)
+	n.reachesPeerPort = true
 	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Round: 3, Step: chain.StepPrevote}
 	cluster.Replicas[1].Stop()
 	n.nodeID = primaryID
@@ -86,6 +87,7 @@ func TestResumeKeepsLockOfPeers(t *testing.T) {
 
 func TestSecondResumeKeepsLockAfterLogLoss(t *testing.T) {
 	n := newNetwork(t, largePower)
+	n.reachesPeerPort = true
 	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Round: 6, Step: chain.StepPrevote}
 	backups := copyDisks(cluster)
 	cluster.Replicas[1].Stop()

@@ -62,7 +62,15 @@ func (q *request) getKnownLockRound() int32 {
 func (q *request) lacksSubstitute() bool {
 	lock := q.key.getStockLock(q.Position)
 	return lock.Round < q.Round && q.key.breaksLock(&q.AcceptRequest, lock) &&
-		(lock.IsPartial() || !q.ReachesPeerPort && q.key.holder.HasAttachmentLocked(q.StockNode, q.Height, lock.Round))
+		(lock.IsPartial() || !q.ReachesPeerPort && q.mayNodeBeLocked(lock))
+}
+
+// mayNodeBeLocked is true for every node unless this process has accepted the precommit of lock from a node. Neither
+// the log nor a migration says which nodes have asked for it.
+func (q *request) mayNodeBeLocked(lock protocol.Lock) bool {
+	precommit := q.key.FindEntry(chain.Position{Height: lock.Height, Round: lock.Round, Step: chain.StepPrecommit})
+	return precommit == nil || precommit.StockNode == 0 ||
+		q.key.holder.HasAttachmentLocked(q.StockNode, q.Height, lock.Round)
 }
 
 // describePartialLock returns nil unless the key's next vote is above committedHeight, and has broken a partial lock.
