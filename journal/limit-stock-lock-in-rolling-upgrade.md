@@ -9,3 +9,9 @@ that release are a majority without it. One of them can also be the only member 
 
 **Why it stays:** No change here reaches those replicas. Counting none of their acknowledgements would not stop two of them, and would stop the key
 whenever an upgraded replica is down. The risk is that of the release itself, and ends with the last replica's upgrade.
+
+**Tried:** An upgraded key holder counted no acknowledgement of that release for a precommit for a block. With only a upgraded, its node then
+got no precommit, without any fault. With only the witness upgraded (`UPGRADED=w`), the prevote was still signed: both signatures come from 2c8fdea.
+The change was dropped. With any two replicas upgraded, the script's prevote is refused without it. The case in which one of those two has missed the precommit remains, by reading.
+
+**Rejected:** Refusing to start beside a standby. The two replicas on 2c8fdea would go on serving both nodes.

@@ -26,4 +26,4 @@ def check_claims():
     return not conflicts, f"votes with two timestamps: {conflicts}, expected none"
 
 
-run_check(check_claims, 500)
+run_check(check_claims)

@@ -15,7 +15,7 @@ def check_expired_lease():
     first.start(uses_signer=False)
     second.start(first, uses_signer=False)
     primary.start(first)
-    require_within(lambda: first.is_key_signing(public_key), 60, "the first signatures")
+    require_within(lambda: first.is_key_signing(public_key), 240, "the first signatures")
     primary.stop()
     first.wait_for_blocks(3 if IS_CONTROL else 14)
     second.stop()

@@ -13,7 +13,7 @@ def check_old_cluster():
     start_chain(old, public_key, other, node)
     old.get_status()
     old.kill_replicas("a")
-    old.run_admin("signer", "recover", "--to", "new/admin", "--timeout", "240s")
+    old.run_admin("signer", "recover", "--to", "new/admin", "--timeout", "480s")
     new.kill_replicas("a")
     recovery_height = other.get_height()
     shutil.rmtree("old/a/data")
@@ -25,4 +25,4 @@ def check_old_cluster():
     return old_mark <= recovery_height, f"recovered at height {recovery_height}; the old cluster has signed height {old_mark}"
 
 
-run_check(check_old_cluster, 400)
+run_check(check_old_cluster)

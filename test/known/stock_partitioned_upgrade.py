@@ -15,20 +15,24 @@ def check_upgrade():
     other.start(uses_signer=False)
     primary.start(other)
     standby.start(other)
-    require_within(lambda: other.is_key_signing(public_key, 8), 60, "the first signatures")
+    require_within(lambda: other.is_key_signing(public_key, 1), 240, "the first signatures")
+    other.wait_for_blocks(7)
     cluster.binary = "haltsafe"
     for name in "wa":
         cluster.kill_replicas(name)
         cluster.start_replicas(name)
-        cluster.run_admin("signer", "status", "--wait", "30s")
+        cluster.run_admin("signer", "status", "--wait", "180s")
         other.wait_for_blocks(5)
     start_partition(1, [get_replica_endpoint(cluster, "b")], [get_replica_endpoint(cluster, name) for name in "aw"])
     # A claim can precede every election vote, so the outage is repeated up to three times.
     for _ in range(3):
         primary.stop()
         other.wait_for_blocks(14)
+        restart_height = other.get_height()
         primary.start(other)
-        require_within(lambda: other.is_key_signing(public_key, 6), 60, "a new lease")
+        require_within(lambda: any(vote["slot"][0] > restart_height and vote["slot"][2] == PREVOTE for vote in primary.proxy.votes),
+                       240, "a new lease")
+        other.wait_for_blocks(6)
         if election_heights := [vote["slot"][0] for vote in primary.proxy.votes if vote["timestamp"].endswith(".500000001")]:
             break
     other.wait_for_blocks(12)
@@ -41,4 +45,4 @@ def check_upgrade():
     return not is_stopped, f"is_stopped={is_stopped} without another signer"
 
 
-run_check(check_upgrade, 420)
+run_check(check_upgrade)

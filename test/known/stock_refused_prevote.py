@@ -14,7 +14,7 @@ def check_lock():
     def request_locked_prevote():
         listeners["b"].settimeout(5)
         with contextlib.suppress(socket.timeout):
-            return request_vote(listeners["b"].accept()[0], public_key, PREVOTE, 1, b"X")
+            return request_vote(listeners["b"].accept()[0], public_key, PREVOTE, 1, b"X", timeout_s=15)
 
     primary, standby = (listeners[name].accept()[0] for name in "ab")
     start_partition(1, [get_replica_endpoint(cluster, name) for name in "aw"], [get_replica_endpoint(cluster, "b")])

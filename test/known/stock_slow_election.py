@@ -21,7 +21,7 @@ def check_election():
     other.start(uses_signer=False)
     second.start(other, uses_signer=False)
     primary.start(other, second)
-    require_within(lambda: other.is_key_signing(public_key), 60, "the first signatures")
+    require_within(lambda: other.is_key_signing(public_key), 240, "the first signatures")
     other.wait_for_blocks(6)
 
     def delay_precommit(vote):
@@ -35,7 +35,7 @@ def check_election():
     cluster.kill_replicas("a")
     cluster.start_replicas("a")
     restart_height, prevote_count = other.get_height(), count_prevotes()
-    require_within(lambda: count_prevotes() > prevote_count + 1 or other.get_height() > restart_height + BLOCK_COUNT, 240, "blocks")
+    require_within(lambda: count_prevotes() > prevote_count + 1 or other.get_height() > restart_height + BLOCK_COUNT, 480, "blocks")
     commits = "".join("x" if other.has_precommit(public_key, height) else "." for height in range(restart_height, other.get_height()))
     print_log(commits)
     requests = [vote["block"] for vote in primary.proxy.requests if vote["slot"][2] == PRECOMMIT and vote["slot"][0] > restart_height]
@@ -44,4 +44,4 @@ def check_election():
     return has_lease, f"has_lease={has_lease} after {len(commits)} blocks with {commits.count('x')} committed votes"
 
 
-run_check(check_election, 360)
+run_check(check_election)

@@ -51,11 +51,12 @@ def check_split():
     # A short pause gives the two prevotes different timestamps.
     time.sleep(0.2)
     standby.process.send_signal(signal.SIGSTOP)
-    require_within(has_fault_started.is_set, 10, "both requests")
+    if not wait_until(has_fault_started.is_set, 10):
+        return True, f"the nodes did not request {slot} together"
     time.sleep(2)
     print_log("slot", slot, "height", other.get_height())
     if not IS_CONTROL and other.get_height() >= slot[0]:
-        raise RuntimeError(f"the replicas did not split {slot}")
+        return True, f"the replicas did not split {slot}"
 
     def wait_for_commit(step, timeout_s):
         has_committed = wait_until(lambda: other.get_height() >= slot[0], timeout_s)

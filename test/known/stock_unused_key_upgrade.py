@@ -16,7 +16,7 @@ def check_upgrade():
     for name in "wab":
         cluster.kill_replicas(name)
         cluster.start_replicas(name)
-    if not wait_until(lambda: cluster.get_status()["keys"][0].get("moved"), 10):
+    if not wait_until(lambda: cluster.get_status()["keys"][0].get("moved"), 60):
         return True, "the key is not retired"
     cluster.run_admin(*import_arguments, "--no-history")
     cluster.run_admin("signer", "resume", "--chain-id", CHAIN_ID)

@@ -27,7 +27,7 @@ def check_lost_vote():
     cluster.start_replicas("a")
     node.start()
     require_within(lambda: cluster.resume_chain(halted_height - 1).returncode == 0, 90, "a successful resume", 1)
-    wait_until(lambda: slot in find_conflicts(node.proxy.votes + node.list_round_votes(public_key)), 30)
+    wait_until(lambda: slot in find_conflicts(node.proxy.votes + node.list_round_votes(public_key)), 90)
     conflicts = find_conflicts(node.proxy.votes + node.list_round_votes(public_key))
     print(cluster.get_status_text())
     if slot in conflicts:

@@ -35,9 +35,7 @@ func TestRecordedPrecommitIsNotSignedAfterLaterPrevote(t *testing.T) {
 			standby := n.attachProbe("cluster", "b", "--rpc "+n.rpcURL)
 			n.routeThroughOwnProxy(0, n.node, standby)
 			n.mutexes[0].Lock()
-			precommits := n.recordVote(0, func() *cmtproto.Vote {
-				return n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX)
-			})
+			precommits := n.recordPrecommit(0, n.node, blockX)
 			standby.waitForSignature(cmtproto.PrevoteType, 1, blockY)
 			n.mutexes[0].Unlock()
 			require.Nil(t, <-precommits)

@@ -109,13 +109,17 @@ func (n *proxiedNetwork) routeThroughOwnProxy(index int, nodes ...*probe) {
 	}
 }
 
-// recordVote starts request, and returns once the log of the isolated replica at index has changed.
+// recordVote starts request, and returns once the log of the replica at index has changed.
 func (n *proxiedNetwork) recordVote(index int, request func() *cmtproto.Vote) <-chan *cmtproto.Vote {
 	script := "cksum cluster/" + replicaNames[index] + "/data/log.[01]"
 	checksums, votes := n.Run(script), make(chan *cmtproto.Vote, 1)
 	go func() { votes <- request() }()
 	shell.WaitUntil(n.t, "the replica has recorded the vote", func() bool { return n.Run(script) != checksums })
 	return votes
+}
+
+func (n *proxiedNetwork) recordPrecommit(index int, node *probe, block chain.BlockID) <-chan *cmtproto.Vote {
+	return n.recordVote(index, func() *cmtproto.Vote { return node.requestVote(cmtproto.PrecommitType, 5, 0, block) })
 }
 
 // missPrecommit disconnects the key holder at loserIndex, which accepts the vote of requestRival while its peers sign
@@ -233,14 +237,14 @@ func (n *proxiedNetwork) waitForPeerProof(index int) {
 func TestFirstKeyHolderRepeatsWinnerOfSplit(t *testing.T) {
 	t.Parallel()
 	standby, precommit := splitPrecommit(t, 0)
-	require.Equal(t, precommit.Signature, standby.requestVote(cmtproto.PrecommitType, 5, 0, blockX).GetSignature())
+	require.Equal(t, precommit.Signature, standby.waitForSignature(cmtproto.PrecommitType, 0, blockX).Signature)
 }
 
 func TestLoserOfSplitPrecommitKeepsTheLock(t *testing.T) {
 	t.Parallel()
 	standby, precommit := splitPrecommit(t, 1)
 	standby.requireLockedPrevote(1, blockY)
-	require.Equal(t, precommit.Signature, standby.requestVote(cmtproto.PrecommitType, 5, 0, blockX).GetSignature())
+	require.Equal(t, precommit.Signature, standby.waitForSignature(cmtproto.PrecommitType, 0, blockX).Signature)
 }
 
 func TestResumeKeepsLockOfPeers(t *testing.T) {

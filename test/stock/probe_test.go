@@ -34,8 +34,13 @@ type probe struct {
 func (n *network) startProbe() *probe { return n.startProbeAt(n.GetHost(0) + ":0") }
 
 func (n *network) startProbeAt(address string) *probe {
-	listener, err := net.Listen("tcp", address)
-	require.NoError(n.t, err)
+	// The child process of another test holds a closed listener of this one until its exec.
+	var listener net.Listener
+	shell.WaitUntil(n.t, "the probe listens on "+address, func() bool {
+		var err error
+		listener, err = net.Listen("tcp", address)
+		return err == nil
+	})
 	endpoint := privval.NewSignerListenerEndpoint(
 		cmtlog.NewNopLogger(),
 		privval.NewTCPListener(listener, ed25519.GenPrivKey()),

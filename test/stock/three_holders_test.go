@@ -28,9 +28,7 @@ func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
 	n, standby := startThreeKeyHolders(t)
 	n.routeThroughOwnProxy(1, standby, n.node)
 	n.mutexes[1].Lock()
-	rivals := n.recordVote(1, func() *cmtproto.Vote {
-		return standby.requestVote(cmtproto.PrecommitType, 5, 0, chain.BlockID{})
-	})
+	rivals := n.recordPrecommit(1, standby, chain.BlockID{})
 	n.node.waitForSignature(cmtproto.PrecommitType, 0, blockX)
 	n.killReplicas("w", "a", "b")
 	n.mutexes[1].Unlock()
@@ -96,17 +94,14 @@ func TestSuccessiveLogLossesHideNoTie(t *testing.T) {
 	}
 	n.mutexes[1].Lock()
 	n.inboundMutexes[2].Lock()
-	signatures := make(chan []byte, 2)
-	go func() { signatures <- requestNilPrecommit(loser) }()
-	go func() { signatures <- n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX).GetSignature() }()
-	// A passive node's request for nil waits for 3 s, unless its replica gets another vote.
-	require.Nil(t, requestNilPrecommit(acceptor))
-	require.NotNil(t, acceptor.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
+	votes := []<-chan *cmtproto.Vote{n.recordPrecommit(1, loser, chain.BlockID{}), n.recordPrecommit(0, n.node, blockX)}
+	acceptor.waitForRefusal(cmtproto.PrecommitType, 0, chain.BlockID{})
+	acceptor.waitForSignature(cmtproto.PrecommitType, 0, blockX)
 	n.killReplicas(replicaNames...)
 	n.mutexes[1].Unlock()
 	n.inboundMutexes[2].Unlock()
 	for index := range 2 {
-		require.Nil(t, <-signatures)
+		require.Nil(t, <-votes[index])
 		require.NoError(t, n.listeners[index+1].Close())
 	}
 
