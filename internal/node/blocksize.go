@@ -49,6 +49,17 @@ func computeBlockSizeLimit(params chain.Params, previousLimit int64, last blockM
 	return min(int64(max(limit, floor)), params.MaxBlockBytes)
 }
 
+// computeReapLimit returns the transaction bytes that PrepareProposal gets after the block last. An external
+// application may omit the oldest ones, which would keep every block small and sizeLimit at its floor. So after a small
+// block that ended no halt, it chooses among a whole block, as in CometBFT.
+func computeReapLimit(params chain.Params, sizeLimit int64, last blockMeasurement, isExternal bool) int64 {
+	isSmall := last.size > 0 && int64(last.size) < params.MaxBlockBytes/minBlockSizeDivisor/backlogHeadroom
+	if isExternal && isSmall && last.heightDuration <= haltIntervals*params.BlockInterval() {
+		return params.MaxBlockBytes
+	}
+	return sizeLimit
+}
+
 // measureBlock describes a block that has just been executed. It requires the mutex.
 func (n *node) measureBlock(id chain.BlockID) blockMeasurement {
 	held, now := n.height.blocks[id], platform.ReadBootClock()

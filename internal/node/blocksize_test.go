@@ -36,6 +36,20 @@ func TestBlockSizeLimitFollowsTheLastBlock(t *testing.T) {
 	}
 }
 
+func TestExternalApplicationIsOfferedAWholeBlockAfterASmallOne(t *testing.T) {
+	params := chain.Params{BlockIntervalMs: 1000, MaxBlockBytes: 3000}
+	small := blockMeasurement{size: 10, heightDuration: time.Second}
+	require.EqualValues(t, 3000, computeReapLimit(params, 1000, small, true))
+	require.EqualValues(t, 1000, computeReapLimit(params, 1000, small, false))
+	for name, last := range map[string]blockMeasurement{
+		"block from catch-up": {},
+		"loaded chain":        {size: 500, heightDuration: time.Second},
+		"halt":                {size: 10, heightDuration: time.Minute},
+	} {
+		require.EqualValues(t, 1000, computeReapLimit(params, 1000, last, true), name)
+	}
+}
+
 func TestHalveTransactionsAfterEachTimedOutRound(t *testing.T) {
 	for timedOutRoundCount, expected := range map[int]int{0: 100, 1: 100, 2: 50, 4: 12, 8: 1, 1000: 1} {
 		require.Len(t, truncateAfterTimeouts(make([][]byte, 100), timedOutRoundCount), expected)

@@ -19,6 +19,7 @@ type heightState struct {
 	// View is what the signer session is told. Its State is the state after the previous height.
 	protocol.View
 	blockSizeLimit int64
+	reapLimit      int64
 	startTime      time.Duration
 
 	blocks map[chain.BlockID]*candidate
@@ -214,9 +215,11 @@ func (n *node) startLatestHeight() {
 	if state == n.height.State {
 		return
 	}
-	sizeLimit := computeBlockSizeLimit(state.Params, n.height.blockSizeLimit, n.measureBlock(state.LastBlockID))
+	last := n.measureBlock(state.LastBlockID)
+	sizeLimit := computeBlockSizeLimit(state.Params, n.height.blockSizeLimit, last)
 	n.height = heightState{
 		View: view, blockSizeLimit: sizeLimit,
+		reapLimit: computeReapLimit(state.Params, sizeLimit, last, n.config.ProxyApp != ""),
 		startTime: platform.ReadBootClock(), blocks: map[chain.BlockID]*candidate{},
 	}
 	if n.isHaltHeight(state.Height) {

@@ -55,6 +55,7 @@ var expectedFailures = map[string]expectedFailure{
 	"order_after_crash.py":             {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
 	"order_after_failover.py":          {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
 	"write_after_refused_burst.py":     {symptom: `\d+ of \d+ accepted valid writes are uncommitted`, isRace: true},
+	"omitted_burst.py":                 {symptom: `\d+ blocks were empty despite an accepted write`, isRace: true},
 	"omitted_backlog.py":               {symptom: `\d+ of 20 valid transactions were refused`, isRace: true},
 	"hung_proposers.py":                {symptom: `a block took \d+ s`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
