@@ -1,17 +1,20 @@
-# A bare quorum on slow links needs most of its 30 s (open)
+# A bare quorum on slow links could need over 30 s
 
-**Found by.** Runs of `bare-quorum-slow-links.json`, which is also the test.
+**Found by.** Runs of `bare-quorum-slow-links.json` on a busy host. Debug logs of a run that resumed in 34 s showed two causes.
 
-**Where the time goes.** Six runs resumed in 17.9 to 18.7 s, and their longest gaps were 18 to 26 s. In the one whose debug logs were read:
+| Cause | Lost | Fix | Test |
+|---|---|---|---|
+| Validators that had voted before the halt, and were down since, counted as able to complete a polka. A burned round therefore ended by timeouts instead of skips | 3.5 s | Besides the reachable validators, only voters of this round and precommits or skips of the previous one count | `TestSkipHopelessRoundDespiteVotesFromBeforeHalt` |
+| The slowest proposer needs 2.2 s to enter its round, sign and send, against a timeout of 2 s. One nil prevote fails a round of a bare quorum | 8 s | While under 3/4 is reachable, the propose timeout grows by the time from the node's last vote to the end of the previous round, up to 2 s | `TestProposeTimeoutOfBareQuorumFollowsClosingDelay` |
 
-| Time | Step |
-|---|---|
-| 10 s | Restarts, catch-up and the halt proof |
-| 3 s | A round that is skipped, probably as burned |
-| 5 s | The round that commits, with 1.2 s per signature |
-| 24 s, at a later height | Two rounds lost to timeouts, two that were skipped, and one that commits |
+| Load | Longest gap before | After |
+|---|---|---|
+| Light | 18 to 26 s in six earlier runs | 18.2 to 19.9 s in eight, four networks at a time on five cores |
+| Three networks on two cores | 25.1, 26.5 and 36.5 s | 18.5, 24.8 and 25.4 s |
 
-**Likely cause of the long gaps.** One nil prevote fails a round of a bare quorum. The slowest proposer enters its round late, and needs 1.8 s to sign and send, against a
-timeout of 2 s. That timeout grows only on nodes where one has expired, and not for their first two silent rounds.
+**What remains.** Restarts and the halt proof take 10 to 12 s, each burned round or absent proposer 3 to 4 s, and the round that commits 6 s. The height of the
+halt decides how many proposers are absent. With three networks on two cores, the last window also gets fewer than its three commits: in two of three
+runs before, and in all three after.
 
-**Not tried.** While under 3/4 is reachable, let the propose timeout follow the duration of the previous round.
+**Cost.** A bare quorum on a slow network waits up to 2 s longer for a silent proposer, and 4 s for a withheld block. Large blocks that used to time out
+now commit, in about 10 s on these links.

@@ -48,6 +48,8 @@ type Machine struct {
 	// These are moving averages of the time from when a block was due to its proposal, and from there to its decision.
 	proposalTime, roundTime time.Duration
 	overloadDelay           time.Duration
+	// closingDelay is how long the last round outlasted this node's request for its precommit or skip.
+	closingDelay time.Duration
 	// previous is the decision of the height below the current one, or nil.
 	previous *decision
 	height   heightState

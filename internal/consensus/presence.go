@@ -103,7 +103,11 @@ func (m *Machine) isRoundHopeless() bool {
 		return true
 	}
 	present := height.presence.reachable.Clone()
-	present.Merge(height.presence.voters)
+	present.Merge(votes.anyVote.members)
+	// Older votes may precede the halt, and then say nothing about who has returned.
+	if previous := height.votes[m.round.number-1]; previous != nil {
+		present.Merge(previous.precommitOrSkip.members)
+	}
 	undecidedPower := height.validators.SumPower(present.Without(votes.prevoteOrSkip.members))
 	return !height.validators.HasQuorum(votes.prevotes.getLeaderPower() + undecidedPower)
 }

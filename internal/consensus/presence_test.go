@@ -26,3 +26,42 @@ func TestVotePastConsecutiveProposersThatStoppedVoting(t *testing.T) {
 	require.EqualValues(t, 12, node.machine.Status().Round)
 	require.Equal(t, chain.StepProposal, node.machine.Status().Step)
 }
+
+// newBareQuorumNode returns validator 6 of 10 equal ones, of which the first 7 are reachable.
+func newBareQuorumNode(t *testing.T) *testNode {
+	node := newTestNodeWithConfig(t, 6, RolePrimary, slices.Repeat([]int64{1}, 10)...)
+	node.handle(Reachability{Reachable: chain.Bitmap{0x7f}})
+	return node
+}
+
+// failFirstRound ends round 0 with nil votes of the first 7 validators, closingDelay after the node's precommit.
+func (n *testNode) failFirstRound(closingDelay time.Duration) {
+	n.receiveVotes(0, chain.StepPrevote, nilBlock, 0, 1, 2, 3, 4, 5)
+	n.signRequest(0, chain.StepPrevote, nilBlock)
+	n.signRequest(0, chain.StepPrecommit, nilBlock)
+	n.advanceClock(closingDelay)
+	n.receiveVotes(0, chain.StepPrecommit, nilBlock, 0, 1, 2, 3, 4, 5)
+	require.EqualValues(n.t, 1, n.machine.Status().Round)
+}
+
+func TestSkipHopelessRoundDespiteVotesFromBeforeHalt(t *testing.T) {
+	node := newBareQuorumNode(t)
+	node.receiveVotes(0, chain.StepPrevote, nilBlock, 7, 8, 9)
+	node.failFirstRound(2 * haltDuration)
+	node.requireNoRequest()
+	node.receiveVotes(1, chain.StepSkip, nilBlock, 0)
+	node.takeRequest(1, chain.StepSkip, nilBlock)
+}
+
+func TestProposeTimeoutOfBareQuorumFollowsClosingDelay(t *testing.T) {
+	for closingDelay, expected := range map[time.Duration]time.Duration{
+		0: timeouts.Propose, time.Second: timeouts.Propose + time.Second, time.Hour: 2 * timeouts.Propose,
+	} {
+		node := newBareQuorumNode(t)
+		node.failFirstRound(closingDelay)
+		node.advanceClock(expected - time.Millisecond)
+		node.requireNoRequest()
+		node.advanceClock(time.Millisecond)
+		node.takeRequest(1, chain.StepPrevote, nilBlock)
+	}
+}

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
 
 const (
 	// maxTimeoutSteps bounds the growth of timeouts: each step adds half of the base value.
@@ -90,8 +94,21 @@ func (m *Machine) scaleTimeout(base time.Duration) time.Duration {
 
 // usesShortTimeouts is false while under 3/4 of the power is reachable, since a few early nil votes then fail a round.
 func (m *Machine) usesShortTimeouts() bool {
-	validators, reachable := m.height.validators, m.height.presence.reachablePower
-	return m.height.timeoutSteps < shortTimeoutSteps && (reachable == 0 || 4*reachable >= 3*validators.TotalPower())
+	return m.height.timeoutSteps < shortTimeoutSteps && !m.hasBareQuorum()
+}
+
+// hasBareQuorum reports whether over 2/3 and under 3/4 of the power is reachable.
+func (m *Machine) hasBareQuorum() bool {
+	reachable := m.height.presence.reachablePower
+	return reachable != 0 && 4*reachable < 3*m.height.validators.TotalPower()
+}
+
+// recordClosingDelay runs when the current round ends.
+func (m *Machine) recordClosingDelay() {
+	m.closingDelay = 0
+	if m.round.step >= chain.StepPrecommit {
+		m.closingDelay = min(m.now-m.round.stepStartedAt, m.config.Timeouts.Propose)
+	}
 }
 
 // getProposeTimeout is short while a height has had few timeouts, so that a proposer that is slow or withholds its
@@ -101,7 +118,12 @@ func (m *Machine) getProposeTimeout() time.Duration {
 	if m.usesShortTimeouts() {
 		return min(timeouts.Propose, max(timeouts.MinPropose, m.roundTime*5/4)) + m.overloadDelay
 	}
-	return m.scaleTimeout(timeouts.Propose) + m.overloadDelay/2 + m.height.lateness.extension
+	timeout := m.scaleTimeout(timeouts.Propose) + m.overloadDelay/2 + m.height.lateness.extension
+	if m.hasBareQuorum() {
+		// Its rounds end with the vote of its slowest member, which needs as long to sign and send a proposal.
+		timeout += m.closingDelay
+	}
+	return timeout
 }
 
 // getSilenceTimeout is the wait for the proposal alone, which is a single packet.

@@ -37,6 +37,7 @@ func (d *decision) addLateVotes(group *chain.VoteGroup) {
 func (m *Machine) decide(commit *chain.VoteGroup) {
 	m.fetchBlock(commit.Block)
 	m.recordRoundTime()
+	m.recordClosingDelay()
 	m.reputation.recordSuccess(m.getProposerAddress(commit.Round))
 	m.recordDecision(commit)
 	m.emit(Decide{Commit: commit})
@@ -109,11 +110,13 @@ func (m *Machine) advanceRound() {
 	if m.round.hasExpiredTimeout && (!isSilent || m.height.silentRoundCount > freeSilentRounds) {
 		m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)
 	}
+	m.recordClosingDelay()
 	m.enterRound(m.round.number+1, m.round.votes.buildCertificate(chain.StepPrecommit), nil)
 }
 
 // skipToRound is line 56. The votes of trigger bring its round above 1/3.
 func (m *Machine) skipToRound(trigger *chain.VoteGroup) {
+	m.recordClosingDelay()
 	m.enterRound(trigger.Round, nil, trigger)
 }
 
