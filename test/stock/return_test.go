@@ -20,9 +20,10 @@ func TestReturnToFormerCluster(t *testing.T) {
 	t.Parallel()
 	executable := testnettest.BuildBinary(t)
 	for name, run := range map[string]func(*mockNetwork){
-		"ObsoleteRecordIsNotExported":    exportAfterRecoveryBack,
-		"RecoveryRecordDoesNotRetireKey": mergeRecoveryRecordAfterReturn,
-		"MigrationEndsStop":              migrateToStoppedCluster,
+		"ObsoleteRecordIsNotExported":     exportAfterRecoveryBack,
+		"RecoveryRecordDoesNotRetireKey":  mergeRecoveryRecordAfterReturn,
+		"MigrationEndsStop":               migrateToStoppedCluster,
+		"StatementOverridesExportToAFile": recoverToFileExporter,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -99,4 +100,16 @@ func migrateToStoppedCluster(n *mockNetwork) {
 	n.Run("haltsafe key migrate --home next/admin --to cluster/admin --timeout 60s")
 	shell.WaitUntil(n.t, "the target signs without an election", func() bool { return n.requestPrevote() != nil })
 	n.requireRetired("next")
+}
+
+func recoverToFileExporter(n *mockNetwork) {
+	n.startSigning()
+	n.Run(exportScript + "cluster/admin; " + importScript + " --home next/admin")
+	n.killCluster("next")
+	n.requireFailure(recoverBackScript+" validator", "exported to a file")
+	n.requireRetired("cluster")
+	n.Run(recoverBackScript + " validator --no-other-signer")
+	n.node.waitForSigner()
+	require.Nil(n.t, n.requestPrevote(), "the key needs an election")
+	n.requireClaim()
 }

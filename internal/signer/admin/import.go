@@ -23,6 +23,8 @@ type KeyImport struct {
 	// export and transfer are the source's last record and lease of a stock key that migrates.
 	export   *registry.Export
 	transfer *lease.Transfer
+	// hasNoOtherSigner is MigrateOptions.HasNoOtherSigner.
+	hasNoOtherSigner bool
 }
 
 // ImportKeys adds keys to a running cluster. It can be repeated, and never lowers a mark.

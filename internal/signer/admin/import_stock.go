@@ -48,9 +48,8 @@ func (a *Admin) planStockArrivals(
 		if key.Activated || arrival.source == nil {
 			continue
 		}
-		// Only `key import` states that the signer of the file has stopped. A repeated recovery or reuse does not.
-		if key.Export != nil && key.Export.Destination.IsZero() && arrival.export == nil && !awaitsHistory {
-			return newExportedToFileError(key)
+		if err := arrival.checkFileExport(current.Cluster); err != nil && !awaitsHistory {
+			return err
 		}
 		if floor, found := arrival.source.ClaimFloors[key.ID()]; found {
 			next.raiseClaimFloor(current, key.ID(), floor)
@@ -66,6 +65,17 @@ func (a *Admin) planStockArrivals(
 		return nil
 	}
 	return checkEveryReplica(a.sendCommands(ctx, nil, noKeys))
+}
+
+// checkFileExport refuses a recovery or reuse of a key that target has exported to a file, whose signer may still run.
+func (s stockArrival) checkFileExport(target registry.Cluster) error {
+	switch {
+	case s.key.Export == nil || !s.key.Export.Destination.IsZero() || s.export != nil || s.hasNoOtherSigner:
+		return nil
+	case s.source.Cluster.ID == target.ID:
+		return newExportedToFileError(s.key)
+	}
+	return fmt.Errorf("%w; %s", newExportedToFileError(s.key), exportedKeyRemedy)
 }
 
 // checkEveryReplica guards the arrival of a stock key: no peer can end the retirement in an absent replica's log.

@@ -69,6 +69,9 @@ func copyKeys(
 	if err != nil {
 		return nil, err
 	}
+	for index := range imports {
+		imports[index].hasNoOtherSigner = options.HasNoOtherSigner
+	}
 	if isSourceRunning {
 		if err := source.addClaimRecords(ctx, keys, imports, target.GetRegistry()); err != nil {
 			return nil, err
