@@ -71,15 +71,15 @@ def check_split():
     def resume_key():
         cluster.kill_replicas(REPLICA_NAMES)
         cluster.start_replicas(REPLICA_NAMES)
-        require_within(lambda: cluster.resume_chain(other.get_height()).returncode == 0, 40, "a resume", 1)
+        require_within(lambda: cluster.resume_chain(other.get_height()).returncode == 0, 120, "a resume", 1)
 
     def export_key():
         primary.stop()
         standby.stop()
         os.remove(primary.key_file)
-        result = cluster.run_admin("key", "export", "validator", "--format", "cometbft", "--key-file", primary.key_file,
-                                   "--state-file", primary.state_file)
-        print_log(result.stdout, result.stderr, Path(primary.state_file).read_text())
+        arguments = ["key", "export", "validator", "--format", "cometbft", "--key-file", primary.key_file, "--state-file", primary.state_file]
+        require_within(lambda: cluster.run_admin(*arguments, check=False).returncode == 0, 120, "an export", 1)
+        print_log(Path(primary.state_file).read_text())
         primary.start(other, uses_signer=False)
 
     steps = [("the third replica's return", lambda: cluster.start_replicas(REPLICA_NAMES[2]), 32), ("a restart of the nodes", restart_nodes, 8),

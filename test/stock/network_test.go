@@ -182,15 +182,33 @@ func (n *network) startNode(started *node) {
 		strings.Join(peers, ","),
 	)
 	if started.privvalAddress != "" {
-		// A killed node leaves its socket behind, and then cannot listen on it.
-		n.Run("rm -f " + filepath.Join(started.home, "privval.sock"))
 		commandLine += " --priv_validator_laddr " + started.privvalAddress
 	}
-	kill := n.Start(filepath.Base(started.home), commandLine)
+	kill := n.startCometBFT(started.home, commandLine)
 	started.kill = func() {
 		kill()
 		stopApplication()
 	}
+}
+
+// startCometBFT repeats commandLine until the node has its public key. It exits unless its signer connects within 3 s,
+// which a loaded host can prevent.
+func (n *network) startCometBFT(home, commandLine string) (kill func()) {
+	name := filepath.Base(home)
+	shell.WaitUntil(n.t, name+" has its public key", func() bool {
+		if kill == nil {
+			// A killed node leaves its socket behind, and then cannot listen on it.
+			n.Run("rm -f " + filepath.Join(home, "privval.sock"))
+			kill = n.Start(name, commandLine)
+		}
+		log := n.Run("cat $(ls -v logs/*-" + name + " | tail -1)")
+		if strings.Contains(log, "can't get pubkey") {
+			kill()
+			kill = nil
+		}
+		return strings.Contains(log, "Version info")
+	})
+	return kill
 }
 
 func (n *network) getHeight() (height int64) {
