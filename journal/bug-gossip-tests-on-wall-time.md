@@ -10,6 +10,9 @@ that the regular route suffices. In each of the ten failures, 12 to 14 nodes had
 Node counts and timeouts are unchanged. Real sockets remain in the tests of `internal/p2p` and of processes.
 `TestRepairBlockWhoseForwardedChunksWereLost` shows that repair recovers from such a loss.
 
+The first version crashed inside the race detector in three runs with `GOMAXPROCS=16` on two cores. `runtime.(*timer).unlockAndRun` uses one race context for all
+timers of a bubble, also on several threads at once. These tests therefore run one at a time, with `GOMAXPROCS` at 1.
+
 Repeated runs found two more faults in tests:
 
 | Test | Cause | Fix |

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -124,15 +125,12 @@ func startNetwork(t *testing.T, nodeCount int) *testNetwork {
 	return network
 }
 
-// networkSlots bounds the networks that share this process. All at once make thousands of handshakes.
-var networkSlots = make(chan struct{}, 3)
-
-// runOnFakeClock runs test in parallel, on a clock that advances only while all its goroutines wait. Every network
+// runOnFakeClock runs test on a clock that advances only while all its goroutines wait. Every network
 // needs it: on a busy machine, queued chunks expire and relays change, and a test without repair cannot recover.
 func runOnFakeClock(t *testing.T, test func(*testing.T)) {
-	t.Parallel()
-	networkSlots <- struct{}{}
-	defer func() { <-networkSlots }()
+	// In Go 1.26 the timers of a bubble share one context of the race detector, which crashes if two fire in parallel.
+	// GOMAXPROCS is global, so the caller must not use T.Parallel.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, test)
 }
 
