@@ -58,6 +58,8 @@ var expectedFailures = map[string]expectedFailure{
 	"omitted_burst.py":                 {symptom: `\d+ blocks were empty despite an accepted write`, isRace: true},
 	"omitted_backlog.py":               {symptom: `\d+ of 20 valid transactions were refused`, isRace: true},
 	"hung_proposers.py":                {symptom: `a block took \d+ s`, isRace: true},
+	"stock_split_slot.py":              {symptom: `no progress within 45 s .* two connected replicas`, isRace: true},
+	"stock_silent_replica.py":          {symptom: `no progress within 45 s .* all replicas running`, isRace: true},
 	"stock_expired_lease.py":           {symptom: `the chain did not resume after block \d+ within 75 s`},
 	"stock_three_holders.py":           {symptom: `no block \d+ after the third replica's return`, isRace: true},
 	"stock_refused_prevote.py":         {symptom: `the key has no prevote in round 1`, isRace: true},
