@@ -150,3 +150,18 @@ func TestIssuedVoteKeepsItsSlot(t *testing.T) {
 	f.joinPeers(newStockVote(blockY, 10), newStockVote(blockY, 11))
 	require.Equal(t, lease.RecentVotes{newStockVote(blockX, lease.BallotIssued)}, f.ListRecentVotes())
 }
+
+func TestAdoptedPrecommitIsLateUnlessIssued(t *testing.T) {
+	precommit := newMessage(3, 0, chain.StepPrecommit, blockX)
+	prevote := lease.Vote{Message: newMessage(3, 1, chain.StepPrevote, blockY), Ballot: 11}
+	for ballot, isLate := range map[lease.Ballot]bool{11: true, lease.BallotIssued: false} {
+		f := startWithVote(t, lease.Vote{}, false, false)
+		f.joinPeers(lease.Vote{Message: precommit, Ballot: ballot}, prevote)
+		entry := f.FindEntry(precommit.Position)
+		require.Equal(t, isLate, entry.IsLatePrecommit(), "ballot=%d", ballot)
+		own := f.GetLatestGroup().GetIncarnations()[0]
+		f.NoteAcknowledged(senderB, &protocol.PeerVote{AcceptRequest: entry.AcceptRequest, To: own, Durable: true}, entry)
+		require.True(t, f.NoteDurable(entry) && f.TryIssue(entry))
+		require.False(t, entry.IsLatePrecommit(), "ballot=%d", ballot)
+	}
+}
