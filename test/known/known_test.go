@@ -69,6 +69,7 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_restart_in_lock.py":         {symptom: `no block within 30 s .* after a restart of the node`, isRace: true},
 	"stock_partitioned_upgrade.py":     {symptom: `is_stopped=True without another signer`, isRace: true},
 	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
+	"stock_repeated_recovery.py":       {symptom: `the key is still activated after the repetition: False`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 
 	"order_after_shared_transaction.py":   {symptom: `a write executed before \d+ earlier`, isRace: true},

@@ -21,6 +21,8 @@ func TestReturnToFormerCluster(t *testing.T) {
 	executable := testnettest.BuildBinary(t)
 	for name, run := range map[string]func(*mockNetwork){
 		"ObsoleteRecordIsNotExported":     exportAfterRecoveryBack,
+		"EarlierMoveDoesNotKeepLease":     recoverFromHomeWithEarlierMove,
+		"RepetitionKeepsRevision":         repeatFinishedRecovery,
 		"RecoveryRecordDoesNotRetireKey":  mergeRecoveryRecordAfterReturn,
 		"MigrationEndsStop":               migrateToStoppedCluster,
 		"StatementOverridesExportToAFile": recoverToFileExporter,
@@ -56,7 +58,8 @@ func (n *mockNetwork) recoverFromCopy() {
 	n.waitForStatus("another signer has used this key")
 }
 
-func exportAfterRecoveryBack(n *mockNetwork) {
+// startSigningWithRPCSwitch returns a flag that makes the key's RPC fail.
+func (n *mockNetwork) startSigningWithRPCSwitch() *atomic.Bool {
 	var isRPCDown atomic.Bool
 	n.createChain(n.generateKey("validator"), 1)
 	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(func(result string) string {
@@ -67,6 +70,11 @@ func exportAfterRecoveryBack(n *mockNetwork) {
 	}))
 	n.waitForRegistry(`"height": 13`)
 	n.requireClaim()
+	return &isRPCDown
+}
+
+func exportAfterRecoveryBack(n *mockNetwork) {
+	isRPCDown := n.startSigningWithRPCSwitch()
 	n.Run(migrateScript + " --prepare")
 	n.killCluster("next")
 	n.Run(recoverBackScript)
@@ -81,6 +89,24 @@ func exportAfterRecoveryBack(n *mockNetwork) {
 	n.requireFailure(exportScript+"cluster/admin", "it needs a lease first")
 	n.restartReplicas("cluster", "true")
 	n.requireFailure(exportScript+"cluster/admin", "it needs a lease first")
+}
+
+// recoverFromHomeWithEarlierMove uses a home that shows the migration, as a backup from before the key's return does.
+func recoverFromHomeWithEarlierMove(n *mockNetwork) {
+	isRPCDown := n.startSigningWithRPCSwitch()
+	n.Run(migrateScript)
+	n.killCluster("cluster")
+	isRPCDown.Store(true)
+	n.Run("haltsafe signer recover --home cluster/admin --to next/admin --prepare")
+	n.requireFailure(exportScript+"next/admin", "it needs a lease first")
+}
+
+func repeatFinishedRecovery(n *mockNetwork) {
+	n.recoverFromCopy()
+	revision := n.getClusterStatus("next").Keys[0].Revision
+	n.killCluster("cluster")
+	n.Run("haltsafe signer recover --home copy --to next/admin")
+	require.Equal(n.t, revision, n.getClusterStatus("next").Keys[0].Revision)
 }
 
 func mergeRecoveryRecordAfterReturn(n *mockNetwork) {

@@ -16,6 +16,8 @@ type stockArrival struct {
 	key registry.Key
 	// mayBeStale means that the key may still have a lease or a complete record from before another cluster used it.
 	mayBeStale bool
+	// isRepetition means that a recovery finds the key signing here, and its move recorded in the source's home.
+	isRepetition bool
 }
 
 func listStockArrivals(keys []registry.Key, imports []KeyImport) (arrivals []stockArrival) {
@@ -136,7 +138,7 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 	if err := a.editKeys(ctx, keysWithHistory, activateUnlessExported); err != nil {
 		return err
 	}
-	return a.supersedeRecoveryRecords(ctx, keys)
+	return a.supersedeRecoveryRecords(ctx, arrivals)
 }
 
 // retireIdleKeys spares a key that has claimed a lease here, as after a recovery that was interrupted.

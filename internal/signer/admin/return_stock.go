@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -12,13 +14,16 @@ import (
 // A recovery is recorded only in the home that ran it, which may be a copy. So a stock key can return to a cluster
 // whose registry, logs and lease do not show that it has left.
 
-// inspectionAttemptCount keeps one timeout of an RPC from costing a key its lease.
-const inspectionAttemptCount = 3
+// These retries keep a short outage of an RPC from costing a key its lease.
+const (
+	inspectionAttemptCount = 3
+	inspectionRetryDelay   = 2 * time.Second
+)
 
-// isNewRecovery reports whether the key is recovered from another cluster, whose home records no move to target.
-func (s stockArrival) isNewRecovery(target chain.Hash) bool {
+// hasRecordedMove reports whether the source's home shows a move to target. In a backup, it may be an earlier one.
+func (s stockArrival) hasRecordedMove(target chain.Hash) bool {
 	export := s.source.Keys[s.key.ID()].Export
-	return s.export == nil && s.source.Cluster.ID != target && (export == nil || export.Destination != target)
+	return export != nil && export.Destination == target
 }
 
 // planUnrecordedReturns deactivates such keys in next and in arrivals, so that they arrive like those that were
@@ -33,7 +38,7 @@ func (a *Admin) planUnrecordedReturns(ctx context.Context, next *change, arrival
 			continue
 		}
 		if awaitsHistory && key.Activated && arrival.source.Keys[key.ID()].Activated ||
-			!awaitsHistory && arrival.isNewRecovery(current.Cluster.ID) {
+			!awaitsHistory && arrival.export == nil && arrival.source.Cluster.ID != current.Cluster.ID {
 			candidates, keys = append(candidates, &arrivals[index]), append(keys, key)
 		}
 	}
@@ -55,6 +60,8 @@ func (a *Admin) planUnrecordedReturns(ctx context.Context, next *change, arrival
 		} else {
 			mayHaveLease := len(statuses) < len(current.Cluster.Members) || slices.ContainsFunc(statuses, hasHeldLease)
 			arrival.mayBeStale = !isStopped && !hasLiveLease && (arrival.key.Activated || mayHaveLease)
+			arrival.isRepetition = !isStopped && hasLiveLease && arrival.key.Activated &&
+				arrival.hasRecordedMove(current.Cluster.ID)
 		}
 		if arrival.mayBeStale && arrival.key.Activated {
 			arrival.key.Activated = false
@@ -70,6 +77,9 @@ func (a *Admin) readChainHeights(ctx context.Context, keys []registry.Key) map[s
 	heights, attemptCounts := map[string]int64{}, map[string]int{}
 	for _, key := range keys {
 		for attemptCounts[key.ChainID] < inspectionAttemptCount {
+			if attemptCounts[key.ChainID] > 0 && !platform.Sleep(ctx, inspectionRetryDelay) {
+				return heights
+			}
 			attemptCounts[key.ChainID]++
 			reports, _ := a.inspectChain(ctx, key.ChainID)
 			for _, report := range reports {
@@ -97,15 +107,19 @@ func (a *Admin) discardFormerLeases(ctx context.Context, arrivals []stockArrival
 	return checkEveryReplica(a.sendCommands(ctx, commands, noKeys))
 }
 
-// supersedeRecoveryRecords raises the revisions of keys, the entries that an arrival has found, by two. A copy of this
+// supersedeRecoveryRecords raises the revisions of the entries that arrivals have found by two. A copy of this
 // home may hold the export of recordRecovery at the next revision, which would retire the key after its return.
 // Each step is published by itself, so that an undelivered one still loses against a later export. A key that is not
 // activated takes the second step with its activation. The caller holds lockCluster.
-func (a *Admin) supersedeRecoveryRecords(ctx context.Context, keys []registry.Key) error {
+func (a *Admin) supersedeRecoveryRecords(ctx context.Context, arrivals []stockArrival) error {
 	for step := range uint64(2) {
 		current, next := a.GetRegistry(), a.newChange()
-		for _, found := range keys {
-			key := current.Keys[found.ID()]
+		for _, arrival := range arrivals {
+			// A needless step would make the backups of this home obsolete.
+			if arrival.isRepetition {
+				continue
+			}
+			found, key := arrival.key, current.Keys[arrival.key.ID()]
 			if found.Revision > 0 && key.Revision == found.Revision+step && key.Export == nil && (step == 0 || key.Activated) {
 				next.setKey(current, key)
 			}

@@ -1,0 +1,14 @@
+# A recovery that is repeated in an RPC outage ends a stock key's lease (open)
+
+**Found by:** a model that wrote none of the code, checking [the fix of unrecorded returns](bug-unrecorded-return-of-stock-key.md).
+
+**Symptom:** A recovery was repeated during an RPC outage of 1.5 s. The signing key lost its lease, and the chain halted.
+
+**Cause:** Without an RPC, a current lease looks like one from before another cluster used the key. The three attempts had no delay.
+
+**Partly fixed.** The attempts are now 2 s apart. A longer outage still ends the lease, because keeping it permits
+[a double signature](bug-recovery-trusted-earlier-move.md).
+
+**Test:** `test/known/stock_repeated_recovery.py`, an expected failure. The delay has no test of its own.
+
+**Cost:** Without an RPC, such a recovery takes 4 s longer per chain.
