@@ -171,3 +171,28 @@ func TestRecoveryAppliesFormerHeightToOneChain(t *testing.T) {
 	d.Run(prepare + "5000 validator")
 	d.Run(prepare + "0")
 }
+
+func TestResetAfterRecoveryToFormerClusterNeedsFormerHeight(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.waitForPrecommit()
+	d.stop("main/a")
+	d.Run(recoverFromAdmin + "$NEW_ADMIN")
+	d.waitForPrecommit()
+	d.replaceGenesis()
+	d.stop("next/a")
+	d.start("main/a")
+	d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq .replicas[0].reachable", "^true")
+	d.Run("haltsafe signer recover --home $NEW_ADMIN --to $ADMIN --prepare")
+	d.requireFailure(pinReset+"$ADMIN", "--former-height HEIGHT")
+	d.stop("main/a")
+	d.requireFailure(pinReset+"$ADMIN", "--former-height HEIGHT")
+	d.runf("%s$ADMIN --former-height %d", pinReset, d.getLastSignedHeight("outside"))
+}
+
+func TestRecoveryWithinClusterRefusesFormerHeight(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
+	d.generateKey("main")
+	d.requireFailure("haltsafe signer recover --home $ADMIN --former-height 50 --timeout 30s", "needs --to")
+}

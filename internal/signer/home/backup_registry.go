@@ -25,7 +25,7 @@ func (b Backup) checkHasNoReset() error {
 			return fmt.Errorf("key %q may have signed for genesis hash %v since this backup, so nothing was restored\n"+
 				"run `haltsafe signer restore` with --registry FILE, the present %s of the admin home that made the latest pin\n"+
 				"an earlier copy of that file allows double signatures: if only backups are left, restore the admin home, "+
-				"and run `haltsafe signer recover --former-height HEIGHT`\n"+
+				"and run `haltsafe signer recover --to NEW_ADMIN --former-height HEIGHT` for a new cluster\n"+
 				"while a majority runs, `haltsafe signer replace` needs no backup", key.Name, formerHash, RegistryFile)
 		}
 	}

@@ -64,6 +64,9 @@ func (k *KeyState) followClaims(claims chain.ClaimEntry) {
 	if claims.Latest.ClusterID != k.process.ClusterID {
 		k.foreignHeight = max(k.foreignHeight, claims.EffectiveHeight)
 		k.save()
+	} else if k.foreignHeight == unknownForeignHeight && k.process.IsListedIn(claims.Latest.Members) {
+		k.foreignHeight = max(claims.EffectiveHeight-1, k.GetHighWaterMark().Height)
+		k.save()
 	}
 	// After a handover or the loss of its target, the statements were already about the machines of its claim.
 	if !k.migration.Handover.IsActive() && !k.isTargetDead(k.latest) || !k.migration.Claim.HasSameContent(claims.Latest) {

@@ -2,6 +2,7 @@ package safety
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -10,6 +11,9 @@ import (
 
 // maxLogProcesses bounds the restarts between a migration's claim and the target's first vote that leave it intact.
 const maxLogProcesses = 64
+
+// unknownForeignHeight says that another signer may have reached any height. A claim that lists this process ends it.
+const unknownForeignHeight = math.MaxInt64
 
 // GetProvenance returns what is known about the past of the log.
 func (k *KeyState) GetProvenance() protocol.Provenance { return k.provenance }
@@ -78,6 +82,8 @@ func (e Initialized) apply(k *KeyState) error {
 		k.latest.raiseEpochMark(e.History.HighWaterMark)
 		// Another signer's mark does not show that the key has returned.
 		k.foreignHeight = max(k.foreignHeight, e.History.HighWaterMark.Height)
+	} else if !e.Generated && k.provenance == protocol.ProvenanceComplete {
+		k.foreignHeight = unknownForeignHeight
 	}
 	k.save()
 	// A replayed command names processes that no longer run.

@@ -54,6 +54,27 @@ func TestImportedMarkDoesNotShowThatKeyHasReturned(t *testing.T) {
 	require.False(t, stopped.HasFinalMark(false))
 }
 
+func TestMarkIsNotFinalAfterRecoveryUntilKeySignsUnderNewClaim(t *testing.T) {
+	f := newFixture(t)
+	for _, isGenerated := range []bool{true, false} {
+		f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{
+			Members: make([]chain.ClaimMember, 3), Generated: isGenerated,
+		}})
+		require.Equal(t, isGenerated, f.HasFinalMark(false))
+	}
+	// The first claim lists earlier processes, so another cluster may have signed after it.
+	for index, members := range [][]chain.ClaimMember{restartedMembers, runningMembers} {
+		f.commitBlock(f.newClaim(uint64(index+1), ownCluster, members))
+		require.False(t, f.HasFinalMark(true))
+		f.commitBlock()
+		f.commitBlock()
+		f.applyEvent(safety.MarkRaised{Mark: atHeight(f.GetClaims().EffectiveHeight + 1)})
+		stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
+		require.NoError(t, stopped.ReplayState(f.ToProto()))
+		require.Equal(t, index == 1, stopped.HasFinalMark(true))
+	}
+}
+
 func TestFormerIdentityIsNoMove(t *testing.T) {
 	require.True(t, (&safety.Process{Member: runningMembers[0]}).HasIdentity(runningMembers[0].Identity))
 	f := newFixture(t)
