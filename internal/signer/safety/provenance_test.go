@@ -75,6 +75,17 @@ func TestMarkIsNotFinalAfterRecoveryUntilKeySignsUnderNewClaim(t *testing.T) {
 	}
 }
 
+func TestOwnClaimAndFirstArrivalImplyNoOtherSigner(t *testing.T) {
+	f := newFixture(t)
+	f.commitBlock(f.newClaim(1, ownCluster, runningMembers))
+	require.True(t, f.HasFinalMark(false))
+
+	f = newFixture(t)
+	f.restartProcess(func(stored *signerpb.LogKey) { stored.Imported = true })
+	f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{Members: make([]chain.ClaimMember, 3)}})
+	require.True(t, f.HasFinalMark(true))
+}
+
 func TestFormerIdentityIsNoMove(t *testing.T) {
 	require.True(t, (&safety.Process{Member: runningMembers[0]}).HasIdentity(runningMembers[0].Identity))
 	f := newFixture(t)
