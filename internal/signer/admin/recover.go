@@ -17,8 +17,9 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 	cluster := lost.GetRegistry().Cluster
 	if cluster.ID == target.GetRegistry().Cluster.ID {
 		if options.FormerHeight != nil && *options.FormerHeight != 0 {
-			return nil, errors.New("--former-height needs --to with another cluster, so nothing was changed: to close those " +
-				"heights on this one, stop the keys' nodes, and repeat `haltsafe signer pin` with --stop-signing and --former-height")
+			return nil, errors.New("--former-height needs --to with another cluster, so nothing was changed: " +
+				"to close those heights on this one, stop the keys' nodes, " +
+				"and repeat `haltsafe signer pin` with --stop-signing and --former-height")
 		}
 		return lost.findRetainedKeys(ctx, target, options.Keys)
 	}
