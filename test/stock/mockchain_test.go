@@ -98,12 +98,14 @@ func (p *probe) requestVote(
 	return vote
 }
 
-// waitForSignature repeats a request at height 5 until it is signed.
+// waitForSignature repeats a request at height 5 after a transport error, as a node does. A refusal fails the test.
 func (p *probe) waitForSignature(step cmtproto.SignedMsgType, round int32, block chain.BlockID) (vote *cmtproto.Vote) {
 	p.network.t.Helper()
 	shell.WaitUntil(p.network.t, "the vote is signed", func() bool {
-		vote = p.requestVote(step, 5, round, block)
-		return vote != nil
+		vote = newVote(step, 5, round, block)
+		err := p.SignVote(chainID, vote)
+		require.NotErrorAs(p.network.t, err, new(*privval.RemoteSignerError))
+		return err == nil
 	})
 	return vote
 }

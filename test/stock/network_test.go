@@ -191,10 +191,10 @@ func (n *network) startNode(started *node) {
 	}
 }
 
-// startCometBFT repeats commandLine until the node has its public key. It exits unless its signer connects within 3 s,
-// which a loaded host can prevent.
+// startCometBFT runs commandLine at most twice. A node exits unless its signer connects within 3 s, which a pause of
+// the host can prevent.
 func (n *network) startCometBFT(home, commandLine string) (kill func()) {
-	name := filepath.Base(home)
+	name, hasRestarted := filepath.Base(home), false
 	shell.WaitUntil(n.t, name+" has its public key", func() bool {
 		if kill == nil {
 			// A killed node leaves its socket behind, and then cannot listen on it.
@@ -203,8 +203,9 @@ func (n *network) startCometBFT(home, commandLine string) (kill func()) {
 		}
 		log := n.Run("cat $(ls -v logs/*-" + name + " | tail -1)")
 		if strings.Contains(log, "can't get pubkey") {
+			require.False(n.t, hasRestarted, "%s has missed its signer twice", name)
 			kill()
-			kill = nil
+			kill, hasRestarted = nil, true
 		}
 		return strings.Contains(log, "Version info")
 	})
