@@ -81,7 +81,10 @@ func (a *Admin) readChainHeights(ctx context.Context, keys []registry.Key) map[s
 				return heights
 			}
 			attemptCounts[key.ChainID]++
-			reports, _ := a.inspectChain(ctx, key.ChainID)
+			reports, all := a.inspectChain(ctx, key.ChainID)
+			if len(reports) == 0 && all.joinErrors() == nil {
+				attemptCounts[key.ChainID] = inspectionAttemptCount // No RPC is attached.
+			}
 			for _, report := range reports {
 				if report.Error == "" {
 					heights[key.ChainID] = max(heights[key.ChainID], report.Height)
