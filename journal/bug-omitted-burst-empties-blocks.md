@@ -7,7 +7,8 @@
 **Cause:** The application got only as much as the proposer's size limit. That starts at a third of a block, and only large blocks raise it.
 
 **Fix:** After a block below a sixth of `max_block_bytes`, an external application gets a whole block's worth. The limits for a halt and for
-the uplink still apply.
+the uplink still apply. After a round has timed out, so does the size limit: without that, an application that needs 60 ms per transaction took 33 s for a burst's
+first block instead of 10 s. That was measured with real processes, and has no test.
 
 **Test:** `TestExternalApplicationIsOfferedAWholeBlockAfterASmallOne`.
 

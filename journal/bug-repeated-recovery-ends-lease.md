@@ -11,4 +11,5 @@
 
 **Test:** `test/known/stock_repeated_recovery.py`, an expected failure. The delay has no test of its own.
 
-**Cost:** Without an RPC, such a recovery takes 4 s longer per chain.
+**Cost:** While an attached RPC is down, such a recovery takes 4 s longer per chain. With none attached it does not wait (`TestChainWithoutRPCIsInspectedOnce`).
+A target also has none, and so loses a transferred lease, if `key migrate` was killed just before it copied the attachments.

@@ -172,12 +172,28 @@ func TestRecoveryAppliesFormerHeightToOneChain(t *testing.T) {
 	d.Run(prepare + "0")
 }
 
-func TestResetAfterRecoveryToFormerClusterNeedsFormerHeight(t *testing.T) {
+// recoverFromCopy leaves no trace of the recovery in $ADMIN.
+const recoverFromCopy = "cp -a $ADMIN copy; haltsafe signer recover --home copy --credentials nodes --to $NEW_ADMIN"
+
+func TestResetOnLostClusterNeedsFormerHeight(t *testing.T) {
 	d := launchWithImportedKey(t, minorPower)
 	d.startCluster("next", "a")
 	d.waitForPrecommit()
 	d.stop("main/a")
 	d.Run(recoverFromAdmin + "$NEW_ADMIN")
+	d.replaceGenesis()
+	d.stop("next/a")
+	d.start("main/a")
+	d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq .replicas[0].reachable", "^true")
+	d.requireFailure(pinReset+"$ADMIN", "--former-height HEIGHT")
+}
+
+func TestResetAfterRecoveryToFormerClusterNeedsFormerHeight(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.waitForPrecommit()
+	d.stop("main/a")
+	d.Run(recoverFromCopy)
 	d.waitForPrecommit()
 	d.replaceGenesis()
 	d.stop("next/a")

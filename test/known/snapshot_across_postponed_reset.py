@@ -2,7 +2,7 @@
 
 CONTROL=1 takes the copies after the final pin.
 """
-from harness.native import *
+from harness.reset import *
 
 
 def check_marks():
@@ -33,22 +33,13 @@ def check_marks():
     pin_genesis("genesis.json", "--former-height", former_height)
     if IS_CONTROL:
         create_snapshots()
-    successor.run_admin("signer", "pin", "--genesis", "genesis.json")
-    del network.nodes["first"]
-    shutil.rmtree("validator/data")
-    shutil.copy("genesis.json", "validator/config/genesis.json")
-    network.add_node("second", successor, "second")
-    network.start_chain(height=4)
+    start_reset_chain(network, successor)
     stop_services(main.replicas, signal.SIGTERM)
     for replica in main.replicas:
         os.rename(replica.home, f"lost-{replica.name}")
         os.rename(f"{replica.name}.snapshot", replica.home)
     start_services(main.replicas)
-    require_within(lambda: network.get_height() > former_height + 10, 90, "the former chain's height")
-    silent_keys = network.wait_for_signatures(["validator"], 10)
-    stop_services(network.list_services() + successor.replicas, signal.SIGTERM)
-    conflicts = find_double_signatures()
-    return not conflicts and not silent_keys, f"{len(conflicts)} slots were signed twice: {list(conflicts.items())[:1]}; silent keys: {silent_keys}"
+    return check_former_heights(network, successor, former_height)
 
 
 run_check(check_marks)

@@ -58,7 +58,7 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 		if err != nil {
 			return err
 		}
-		return next.closeFormerSlots(current, chainID, statuses, pinned, options)
+		return next.closeFormerSlots(current, chainID, statuses, pinned, options, a.home.HasRecordedRecovery())
 	})
 	if err != nil || !mayStopSigning {
 		return err

@@ -104,7 +104,7 @@ func (c *change) matchesMajority(statuses []*protocol.KeyStatus, matches func(*p
 // FormerHeight to the last such change.
 func (c *change) closeFormerSlots(
 	current *registry.Registry, chainID string, statuses map[protocol.KeyID][]*protocol.KeyStatus,
-	pinned registry.TrustRoot, options PinOptions,
+	pinned registry.TrustRoot, options PinOptions, hasRecordedRecovery bool,
 ) error {
 	existing, genesisHash, unusedHeight := current.TrustRoots[chainID], pinned.GenesisHash, options.getUnusedHeight()
 	isRepeated, isStated := existing.GenesisHash == genesisHash, options.FormerHeight != nil
@@ -122,6 +122,10 @@ func (c *change) closeFormerSlots(
 			mark.LastReset.FormerGenesisHash = existing.GenesisHash
 		}
 		keyStatuses := statuses[key.ID()]
+		wasRecovered := hasRecordedRecovery || slices.ContainsFunc(keyStatuses, func(status *protocol.KeyStatus) bool {
+			return status.HasUnknownForeignHeight
+		})
+		hasFinalMark := func(status *protocol.KeyStatus) bool { return status.HasFinalMark && !wasRecovered }
 		replacedHashes := listReplacedHashes(keyStatuses, existing.GenesisHash, genesisHash)
 		if len(replacedHashes) > 0 {
 			if !slices.Contains(replacedHashes, mark.LastReset.FormerGenesisHash) {
@@ -135,13 +139,12 @@ func (c *change) closeFormerSlots(
 				// A genesis that has a statement was left before. It has run on since, so leaving it again is no undo.
 				_, wasStated := current.Marks[key.ID()].UnusedHeights[loggedHash]
 				isUndo := !wasStated && slices.Contains(status.FormerGenesisHashes, genesisHash)
-				return loggedHash == genesisHash || status.HasFinalMark || isUndo
+				return loggedHash == genesisHash || hasFinalMark(status) || isUndo
 			}) {
 				unknownNames = append(unknownNames, key.Name)
 			}
 		}
 		if mark.LastReset.FormerGenesisHash.IsZero() {
-			hasFinalMark := func(status *protocol.KeyStatus) bool { return status.HasFinalMark }
 			if unusedHeight > 0 && !c.matchesMajority(keyStatuses, hasFinalMark) {
 				return newUnknownFormerGenesisError(fmt.Sprintf("key %q", key.Name))
 			}

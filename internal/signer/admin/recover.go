@@ -81,6 +81,11 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 		driver.isFirstAttempt[id] = key.Export == nil && driver.lost.ID != target.GetRegistry().Cluster.ID
 	}
 	driver.takesFromAnyCluster = len(options.Keys) > 0 && driver.lost.ID == target.GetRegistry().Cluster.ID
+	var markerErr error
+	if driver.lost.ID != target.GetRegistry().Cluster.ID {
+		// A damaged home must not prevent its recovery.
+		markerErr = lost.home.RecordRecovery()
+	}
 	err = pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
-	return errors.Join(err, recordRecovery(lost, target.GetRegistry(), keys))
+	return errors.Join(err, markerErr, recordRecovery(lost, target.GetRegistry(), keys))
 }

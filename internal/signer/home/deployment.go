@@ -23,8 +23,10 @@ func (h *Home) GetLocation() string {
 }
 
 // IsDeployed reports whether a replica has run from another home than the one beside this. That one is then a leftover.
-func (h *Home) IsDeployed() bool {
-	_, err := os.Stat(h.Join(deployedMarker))
+func (h *Home) IsDeployed() bool { return h.hasMarker(deployedMarker) }
+
+func (h *Home) hasMarker(name string) bool {
+	_, err := os.Stat(h.Join(name))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

@@ -103,6 +103,8 @@ type KeyStatus struct {
 	Machines Machines `json:"machines,omitzero"`
 	// HasFinalMark means that the record covers all that the key has signed. Nodes do not get it.
 	HasFinalMark bool `json:"has_final_mark,omitempty"`
+	// HasUnknownForeignHeight refutes the HasFinalMark of peers, which may have missed a recovery to this cluster.
+	HasUnknownForeignHeight bool `json:"has_unknown_foreign_height,omitempty"`
 	// FormerGenesisHashes are those whose state the log retains. It covers all that the key has signed here since.
 	FormerGenesisHashes []chain.Hash `json:"former_genesis_hashes,omitempty"`
 	// Starting means that the log does not hold this process yet.

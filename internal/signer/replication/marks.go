@@ -77,6 +77,7 @@ func ReadMarks(clusterID chain.Hash, records [][]byte) (map[protocol.KeyID]*prot
 		statuses[id] = &protocol.KeyStatus{
 			ProtectionState: key.GetProtectionState(), GenesisHash: key.GetGenesisHash(),
 			HasFinalMark: key.HasFinalMark(false), FormerGenesisHashes: r.listFormerGenesisHashes(key),
+			HasUnknownForeignHeight: key.HasUnknownForeignHeight(),
 		}
 	}
 	return statuses, nil

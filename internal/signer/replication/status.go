@@ -47,6 +47,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	status.Missed = slices.Clone(key.missed)
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
 	status.HasFinalMark, status.FormerGenesisHashes = key.HasFinalMark(false), r.listFormerGenesisHashes(key)
+	status.HasUnknownForeignHeight = key.HasUnknownForeignHeight()
 	carried := key.chain.GetCarriedClaims()
 	status.PendingDigest = carried.Digest
 	// A migration takes the list as a promise.

@@ -102,6 +102,9 @@ func (k *KeyState) HasFinalMark(isRelaunched bool) bool {
 	return (k.provenance == protocol.ProvenanceComplete || isRelaunched) && !k.isMissingSignature() && !hasLeft
 }
 
+// HasUnknownForeignHeight reports whether the key was recovered to this log, and no claim has listed it since.
+func (k *KeyState) HasUnknownForeignHeight() bool { return k.foreignHeight == unknownForeignHeight }
+
 // MinimumHeightSet closes the heights below Height. That holds for the current genesis only, so it is not logged.
 type MinimumHeightSet struct{ Height int64 }
 

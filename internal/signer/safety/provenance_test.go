@@ -61,6 +61,7 @@ func TestMarkIsNotFinalAfterRecoveryUntilKeySignsUnderNewClaim(t *testing.T) {
 			Members: make([]chain.ClaimMember, 3), Generated: isGenerated,
 		}})
 		require.Equal(t, isGenerated, f.HasFinalMark(false))
+		require.Equal(t, !isGenerated, f.HasUnknownForeignHeight())
 	}
 	// The first claim lists earlier processes, so another cluster may have signed after it.
 	for index, members := range [][]chain.ClaimMember{restartedMembers, runningMembers} {
