@@ -9,6 +9,6 @@ without asking again. That the failed run had such a pause is inferred from the 
 
 **Fix.** Only an attempt that began after the timeout fails the wait, as in the delivery of a change.
 
-**Cost.** With a silent majority, a command fails one attempt later: after about 20 s instead of 15.
+**Cost.** With a silent majority, a command fails one attempt later: `key generate` after 25 s instead of 20.
 
 **Test.** `TestWaitForMajorityTriesAgainAfterPause`.

@@ -188,6 +188,24 @@ func TestResetOnLostClusterNeedsFormerHeight(t *testing.T) {
 	d.requireFailure(pinReset+"$ADMIN", "--former-height HEIGHT")
 }
 
+func TestRecoveryMakesRepeatedPinNoUndo(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.Run(`sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > reset.json`)
+	const pin = "haltsafe signer pin --stop-signing --home $ADMIN --genesis "
+	d.stop("primary")
+	d.Run(pin + "reset.json")
+	d.Run(pin + "genesis.json")
+	d.start("primary")
+	d.waitForPrecommit()
+	d.stop("main/a")
+	d.Run(recoverFromAdmin + "$NEW_ADMIN --former-height 0")
+	d.stop("outsider", "primary", "next/a")
+	d.start("main/a")
+	d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq .replicas[0].reachable", "^true")
+	d.requireFailure(pin+"reset.json", "--former-height HEIGHT")
+}
+
 func TestResetAfterRecoveryToFormerClusterNeedsFormerHeight(t *testing.T) {
 	d := launchWithImportedKey(t, minorPower)
 	d.startCluster("next", "a")

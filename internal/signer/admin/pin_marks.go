@@ -138,7 +138,7 @@ func (c *change) closeFormerSlots(
 				loggedHash := cmp.Or(status.GenesisHash, existing.GenesisHash)
 				// A genesis that has a statement was left before. It has run on since, so leaving it again is no undo.
 				_, wasStated := current.Marks[key.ID()].UnusedHeights[loggedHash]
-				isUndo := !wasStated && slices.Contains(status.FormerGenesisHashes, genesisHash)
+				isUndo := !wasStated && !wasRecovered && slices.Contains(status.FormerGenesisHashes, genesisHash)
 				return loggedHash == genesisHash || hasFinalMark(status) || isUndo
 			}) {
 				unknownNames = append(unknownNames, key.Name)
