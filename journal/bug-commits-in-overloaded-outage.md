@@ -5,6 +5,6 @@
 **Symptom:** The first window without a quorum, 23 to 35 s, had commits at 28.8 and 32.6 s. The other three had none. There was no conflicting signature or fork.
 
 **Cause:** Not confirmed. The host was saturated, at 0.12 blocks a second and a signing p99 of 1.9 s, and an overload lengthens the commit gate.
-The run was neither repeated on an idle host nor compared with `2c8fdea`, so a regression is not excluded.
+One run of `63a4a7d` on an otherwise idle host passed. The overloaded run was not compared with `2c8fdea`, so a regression is not excluded.
 
 **Fix:** Not attempted.
