@@ -53,13 +53,15 @@ type headerV3 struct {
 	EventsHash chain.Hash
 }
 
+// listLaterParts returns the parts that follow headerV1 under h.Rules.
+func (h *stateHeader) listLaterParts() []any {
+	return []any{&h.headerV2, &h.headerV3}[:min(h.Rules, chain.RulesV3)-chain.RulesV1]
+}
+
 func (h *stateHeader) encodeHeader() []byte {
 	encoded := table.Encode(&h.headerV1)
-	if h.Rules >= chain.RulesV2 {
-		encoded = append(encoded, table.Encode(&h.headerV2)...)
-	}
-	if h.Rules >= chain.RulesV3 {
-		encoded = append(encoded, table.Encode(&h.headerV3)...)
+	for _, part := range h.listLaterParts() {
+		encoded = append(encoded, table.Encode(part)...)
 	}
 	return encoded
 }
@@ -73,7 +75,7 @@ func readHeader(reader io.Reader) (stateHeader, error) {
 	if err := header.Rules.Validate(); err != nil {
 		return header, err
 	}
-	for _, part := range []any{&header.headerV2, &header.headerV3}[:header.Rules-chain.RulesV1] {
+	for _, part := range header.listLaterParts() {
 		if err := binary.Read(reader, binary.BigEndian, part); err != nil {
 			return header, fmt.Errorf("decode state header: %w", err)
 		}

@@ -36,11 +36,12 @@ func (c *testChain) executeRandomBlock(random *rand.Rand) {
 	}
 }
 
-// The expected digests are those of the release 2c8fdea.
+// The expected digests are those of the releases 0.2.0 and 0.3.0.
 func TestReleasedRulesKeepTheirHashes(t *testing.T) {
 	for rules, expected := range map[chain.RulesVersion]string{
 		chain.RulesV1: "2de7c2645a582c20db7b294218976138cdd6ac933e5eb689edbc84f1f0826a48",
 		chain.RulesV2: "42626774fd3fa52f0877820fcf817aaa19d997146773a91b29219c83fa332216",
+		chain.RulesV3: "fa58a3ebcfb3418b449e3c5b9dccf3360f2295cbef31855a480cda1990a960b9",
 	} {
 		digest := sha256.New()
 		for seed := range uint64(30) {

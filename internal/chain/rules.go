@@ -17,7 +17,8 @@ const (
 	RulesV1 RulesVersion = iota + 1
 	RulesV2
 	RulesV3
-	NewestRules = RulesV3
+	RulesV4
+	NewestRules = RulesV4
 )
 
 // MaxActiveValidators is the largest set that can complete a halt proof, whose attestations share one message.
