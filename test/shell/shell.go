@@ -107,6 +107,11 @@ func (s *Shell) Run(script string) string {
 
 // Start runs one command in the background, until the end of the test or a call of kill, which sends SIGKILL.
 func (s *Shell) Start(name, commandLine string) (kill func()) {
+	return s.StartWithStopSignal(name, commandLine, syscall.SIGKILL)
+}
+
+// StartWithStopSignal is Start for a command that is ended by stopSignal. stop returns when the process has exited.
+func (s *Shell) StartWithStopSignal(name, commandLine string, stopSignal syscall.Signal) (stop func()) {
 	s.processCount++
 	log, err := os.Create(s.Join("logs", fmt.Sprintf("%02d-%s", s.processCount, name)))
 	require.NoError(s.t, err)
@@ -114,12 +119,12 @@ func (s *Shell) Start(name, commandLine string) (kill func()) {
 	command := s.newCommand("exec " + commandLine)
 	command.Stdout, command.Stderr = log, log
 	require.NoError(s.t, command.Start())
-	kill = sync.OnceFunc(func() {
-		_ = command.Process.Kill()
+	stop = sync.OnceFunc(func() {
+		_ = command.Process.Signal(stopSignal)
 		_ = command.Wait()
 	})
-	s.t.Cleanup(kill)
-	return kill
+	s.t.Cleanup(stop)
+	return stop
 }
 
 // ReadCodeBlocks returns the shell code blocks under a second-level heading of a page in docs/.

@@ -15,7 +15,8 @@ import (
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
-const firstRelease, secondRelease = "229d78f", "2c8fdea"
+// The commits of releases 0.1.0, 0.2.0 and 0.3.0.
+const firstRelease, secondRelease, thirdRelease = "229d78f", "2c8fdea", "a30c9c97"
 
 // binaryDirectory holds haltsafe and recorder of this tree, and a directory with those of each release.
 var binaryDirectory string
@@ -36,7 +37,7 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	if output, err := exec.Command("bash", "-euo", "pipefail", "-c", buildScript,
-		binaryDirectory, firstRelease, secondRelease).CombinedOutput(); err != nil {
+		binaryDirectory, firstRelease, secondRelease, thirdRelease).CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build the releases and this tree: %v: %s", err, output))
 	}
 	m.Run()

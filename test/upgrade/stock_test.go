@@ -3,11 +3,14 @@
 package upgrade
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
@@ -16,12 +19,12 @@ import (
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
-// stockNetwork is a CometBFT chain of two validators: node 0 has a key file and nearly all of the
-// power, and node 1 uses the signer.
+// stockNetwork is a CometBFT chain that commits without key, which the signer holds.
 type stockNetwork struct {
 	*shell.Shell
-	t   *testing.T
-	key chain.PublicKey
+	t     *testing.T
+	key   chain.PublicKey
+	peers []string
 }
 
 func (n *stockNetwork) startCluster(name string) (kill func()) {
@@ -36,41 +39,56 @@ func (n *stockNetwork) startCluster(name string) (kill func()) {
 	}
 }
 
-func (n *stockNetwork) attachNode(cluster string) {
-	n.Run(fmt.Sprintf("haltsafe signer attach --home %s/admin --key hub --replica a --privval tcp://%s:26659 "+
-		"--rpc http://%[2]s:26657", cluster, n.GetHost(1)))
+func (n *stockNetwork) attachNode(cluster, replica string, nodeIndex int) {
+	n.Run(fmt.Sprintf("haltsafe signer attach --home %s/admin --key hub --replica %s --privval tcp://%s:26659 "+
+		"--rpc http://%[3]s:26657", cluster, replica, n.GetHost(nodeIndex)))
 }
 
-func (n *stockNetwork) startNodes() {
+// initializeNodes creates nodeCount homes. The key files of the first ones have filePowers, and n.key has power 1.
+func (n *stockNetwork) initializeNodes(nodeCount int, filePowers ...string) {
 	cometbft, err := filepath.Abs("../../.tools/cometbft/v0.38.27/cometbft")
 	require.NoError(n.t, err)
 	require.FileExists(n.t, cometbft, "run test/stock/install.sh")
 	n.Export("COMETBFT", cometbft)
+	n.Export("CMT_P2P_ALLOW_DUPLICATE_IP", "true")
 	n.Export("CMT_P2P_FLUSH_THROTTLE_TIMEOUT", "10ms")
 	n.Export("CMT_CONSENSUS_PEER_GOSSIP_SLEEP_DURATION", "10ms")
-	n.Run("$COMETBFT init --home node0; $COMETBFT init --home node1")
+	n.Run(fmt.Sprintf("for index in {0..%d}; do $COMETBFT init --home node$index; done", nodeCount-1))
+	var validators []any
+	for index, power := range filePowers {
+		key := json.RawMessage(n.Run(fmt.Sprint("$COMETBFT show-validator --home node", index)))
+		validators = append(validators, map[string]any{"pub_key": key, "power": power})
+	}
 	var genesis map[string]any
 	require.NoError(n.t, configfile.ReadJSON(n.Join("node0/config/genesis.json"), &genesis))
-	validators := genesis["validators"].([]any)
-	validators[0].(map[string]any)["power"] = "100"
 	genesis["chain_id"], genesis["validators"] = "stock-1", append(validators, map[string]any{
 		"pub_key": map[string]any{"type": "tendermint/PubKeyEd25519", "value": n.key}, "power": "1",
 	})
-	peer := n.Run("$COMETBFT show-node-id --home node0") + "@" + n.GetHost(0) + ":26656"
-	signerFlags := fmt.Sprintf("--p2p.persistent_peers %s --priv_validator_laddr tcp://%s:26659", peer, n.GetHost(1))
-	for index, flags := range []string{"", signerFlags} {
-		// Node 0 waits for nobody, so node 1 catches up only if it is faster.
-		n.Export("CMT_CONSENSUS_TIMEOUT_COMMIT", []string{"500ms", "50ms"}[index])
-		home := fmt.Sprint("node", index)
-		require.NoError(n.t, configfile.WriteJSON(n.Join(home, "config/genesis.json"), genesis, 0o600))
-		n.Start(home, fmt.Sprintf("$COMETBFT start --home %s --proxy_app kvstore --p2p.laddr tcp://%s:26656 "+
-			"--rpc.laddr tcp://%[2]s:26657 %s", home, n.GetHost(index), flags))
+	for index := range nodeCount {
+		require.NoError(n.t, configfile.WriteJSON(n.Join(fmt.Sprint("node", index), "config/genesis.json"), genesis, 0o600))
 	}
+}
+
+// startNode connects a node to those that were started before it.
+func (n *stockNetwork) startNode(index int, flags string) {
+	home := fmt.Sprint("node", index)
+	n.Start(home, fmt.Sprintf("$COMETBFT start --home %s --proxy_app kvstore --p2p.laddr tcp://%s:26656 "+
+		"--rpc.laddr tcp://%[2]s:26657 --p2p.persistent_peers=%s %s",
+		home, n.GetHost(index), strings.Join(n.peers, ","), flags))
+	n.peers = append(n.peers, n.Run("$COMETBFT show-node-id --home "+home)+"@"+n.GetHost(index)+":26656")
+}
+
+func (n *stockNetwork) startAttachedNode(index int) {
+	n.startNode(index, fmt.Sprintf("--priv_validator_laddr tcp://%s:26659", n.GetHost(index)))
+}
+
+func (n *stockNetwork) getClient(index int) *rpchttp.HTTP {
+	return newClient(n.t, "http://"+n.GetHost(index)+":26657")
 }
 
 // waitForPrecommit also requires that no block so far holds evidence.
 func (n *stockNetwork) waitForPrecommit(description string) {
-	client := newClient(n.t, "http://"+n.GetHost(0)+":26657")
+	client := n.getClient(0)
 	minHeight, height := getHeight(n.t, client)+4, int64(1)
 	isKeyPrecommit := func(signature cmttypes.CommitSig) bool {
 		return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit &&
@@ -90,14 +108,25 @@ func (n *stockNetwork) waitForPrecommit(description string) {
 	})
 }
 
+func (n *stockNetwork) generateKey() {
+	n.Run("haltsafe signer status --home main/admin --wait 120s")
+	n.key = parsePublicKey(n.t, n.Run("haltsafe key generate hub --home main/admin --chain-id stock-1 --stock"))
+}
+
+// startStockNetwork starts two validators: node 0 has a key file and nearly all of the power, and node 1 uses the
+// signer.
 func startStockNetwork(t *testing.T, release string) (n *stockNetwork, killCluster func()) {
 	n = &stockNetwork{Shell: newShell(t, release), t: t}
 	initializeCluster(n.Shell, "main", n.GetHost(2))
 	killCluster = n.startCluster("main")
-	n.Run("haltsafe signer status --home main/admin --wait 120s")
-	n.key = parsePublicKey(t, n.Run("haltsafe key generate hub --home main/admin --chain-id stock-1 --stock"))
-	n.attachNode("main")
-	n.startNodes()
+	n.generateKey()
+	n.attachNode("main", "a", 1)
+	n.initializeNodes(2, "100")
+	n.Export("CMT_CONSENSUS_TIMEOUT_COMMIT", "500ms")
+	n.startNode(0, "")
+	// Node 0 waits for nobody, so node 1 catches up only if it is faster.
+	n.Export("CMT_CONSENSUS_TIMEOUT_COMMIT", "50ms")
+	n.startAttachedNode(1)
 	n.waitForPrecommit("the released signer signs")
 	return n, killCluster
 }
@@ -142,6 +171,6 @@ func testReleasedInterchangeFileIsImported(t *testing.T, release string) {
 	n.Run(fmt.Sprintf(export, "copy"))
 	const printMark = `grep -E '"(height|round|step)"' `
 	require.Equal(t, n.Run(printMark+"main.json"), n.Run(printMark+"copy.json"))
-	n.attachNode("next")
+	n.attachNode("next", "a", 1)
 	n.waitForPrecommit("the importing cluster signs")
 }
