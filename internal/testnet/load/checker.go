@@ -23,7 +23,8 @@ type Report struct {
 	Outcomes  []Outcome
 	Committed int
 	// Counts is keyed by the Unix time, in nanoseconds, at which each sample began.
-	Counts map[int64]Counts
+	Counts      map[int64]Counts
+	Acceptances []Acceptance
 }
 
 // Outcome is the fate of a valid transfer. Its Latency runs to its commit, or else to the end of the load.
@@ -87,6 +88,7 @@ func (c *Checker) Add(record Record) {
 		c.rejections = append(c.rejections, record)
 	case RecordCounts:
 		report.Counts[record.ObservedNs] = record.Counts
+		report.Acceptances = append(report.Acceptances, record.Acceptances...)
 	case RecordSummary:
 		c.endNs = record.ObservedNs
 	}

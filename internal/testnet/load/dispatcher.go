@@ -1,9 +1,12 @@
 package load
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
@@ -62,6 +65,8 @@ type request struct {
 	byteCount   int
 	codes       []uint32
 	err         error
+	sendTime    time.Time
+	latency     time.Duration
 }
 
 func (r *request) isFull() bool {
@@ -88,6 +93,7 @@ type dispatcher struct {
 	senders          map[int]*sender
 	pending          map[TransactionID]*submission
 	counts           Counts
+	acceptances      []Acceptance
 }
 
 func newDispatcher(seed int64, accountCount, endpointCount int) *dispatcher {
@@ -250,15 +256,14 @@ func (d *dispatcher) takeRequest(endpoint int) *request {
 func (d *dispatcher) handleResponse(now time.Time, finished *request) {
 	queue := &d.queues[finished.endpoint]
 	queue.requestCount--
+	d.countOutcomes(finished)
 	if finished.err != nil {
 		*queue = endpointQueue{requestCount: queue.requestCount, isDown: true}
-		d.counts.Unanswered += len(finished.submissions)
 		d.resubmitOverdue(now)
 		return
 	}
 	for index, code := range finished.codes {
-		// A used nonce means that the transfer is committed, though its block has not been read yet.
-		if finished.submissions[index].sender != nil && code != transaction.CodeOK && code != transaction.CodeNonceUsed {
+		if finished.submissions[index].sender != nil && isRefusal(code) {
 			d.handleRefusal(now, finished, index)
 		}
 	}
@@ -272,9 +277,33 @@ func (d *dispatcher) handleResponse(now time.Time, finished *request) {
 	}
 }
 
+// isRefusal is false for a used nonce, which means that the transfer is committed, though its block is not read yet.
+func isRefusal(code uint32) bool {
+	return code != transaction.CodeOK && code != transaction.CodeNonceUsed
+}
+
+// countOutcomes counts the valid transfers of a request as accepted, refused or unanswered.
+func (d *dispatcher) countOutcomes(finished *request) {
+	_, isRPCError := errors.AsType[*rpctypes.RPCError](finished.err)
+	acceptance := Acceptance{SentNs: finished.sendTime.UnixNano(), Latency: finished.latency}
+	for index, submitted := range finished.submissions {
+		switch {
+		case submitted.sender == nil:
+		case finished.err != nil && !isRPCError:
+			d.counts.Unanswered++
+		case isRPCError || isRefusal(finished.codes[index]):
+			d.counts.Refused++
+		case finished.codes[index] == transaction.CodeOK:
+			acceptance.TransferCount++
+		}
+	}
+	if acceptance.TransferCount > 0 {
+		d.acceptances = append(d.acceptances, acceptance)
+	}
+}
+
 // handleRefusal makes a sender repeat its first refused transfer: through another node if its own is unavailable.
 func (d *dispatcher) handleRefusal(now time.Time, finished *request, index int) {
-	d.counts.Refused++
 	refused := finished.submissions[index]
 	owner := refused.sender
 	if refused.isCommitted || owner.request != finished {

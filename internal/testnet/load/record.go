@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // The values of Record.Type.
@@ -54,12 +55,21 @@ type Record struct {
 	Code   uint32 `json:"code,omitempty"`
 
 	// RecordCounts.
-	Counts Counts `json:"counts,omitzero"`
+	Counts      Counts       `json:"counts,omitzero"`
+	Acceptances []Acceptance `json:"acceptances,omitempty"`
+}
+
+// Acceptance describes a request in which a node accepted TransferCount valid transfers.
+type Acceptance struct {
+	SentNs        int64         `json:"sent_ns"`
+	Latency       time.Duration `json:"latency_ns"`
+	TransferCount int           `json:"count"`
 }
 
 // Counts are the submissions that did not simply succeed.
 type Counts struct {
-	// Refused counts refusals of valid transfers, and Unanswered those in a request that failed.
+	// Refused counts refusals of valid transfers, by a code or an RPC error. Unanswered counts those in a request
+	// that failed otherwise.
 	Refused     int `json:"refused"`
 	Unanswered  int `json:"unanswered"`
 	Resubmitted int `json:"resubmitted"`

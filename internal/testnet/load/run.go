@@ -132,10 +132,13 @@ func (r *runner) sendTraffic(ctx context.Context, start time.Time) {
 			offset += r.takeArrivals(ticks, dispatcher, now, now.Sub(start)-offset)
 			if now.Sub(lastScanAt) >= overdueScanInterval {
 				dispatcher.resubmitOverdue(now)
-				if dispatcher.counts != (Counts{}) {
-					r.emitRecord(Record{Type: RecordCounts, Counts: dispatcher.counts, ObservedNs: lastScanAt.UnixNano()})
+				if dispatcher.counts != (Counts{}) || len(dispatcher.acceptances) > 0 {
+					r.emitRecord(Record{
+						Type: RecordCounts, Counts: dispatcher.counts, Acceptances: dispatcher.acceptances,
+						ObservedNs: lastScanAt.UnixNano(),
+					})
 				}
-				dispatcher.counts = Counts{}
+				dispatcher.counts, dispatcher.acceptances = Counts{}, nil
 				lastScanAt = now
 			}
 			for endpoint := range r.clients {
@@ -206,7 +209,9 @@ func (r *runner) sendRequest(ctx context.Context, due *request) {
 		transactions[index] = queued.encoded
 	}
 	requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	due.sendTime = time.Now()
 	due.codes, due.err = r.clients[due.endpoint].BroadcastBatch(requestCtx, transactions)
+	due.latency = time.Since(due.sendTime)
 	cancel()
 	r.responses <- due
 }
