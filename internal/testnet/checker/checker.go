@@ -56,6 +56,7 @@ func Check(paths ...string) (*Report, error) {
 	if records.run != nil {
 		for _, check := range []func() []string{
 			checker.checkQuorums, checker.checkPrecommits, checker.checkAnswers, checker.checkStakes, checker.checkProcesses,
+			checker.checkSchedule,
 		} {
 			checker.addFailures(check())
 		}

@@ -12,7 +12,13 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
-const slowHeightCount = 5
+// The report explains the minSlowHeightCount slowest heights, and up to maxSlowHeightCount that took over
+// slowHeightSeconds.
+const (
+	minSlowHeightCount = 5
+	maxSlowHeightCount = 20
+	slowHeightSeconds  = 2
+)
 
 // interval is the time after from, up to and including to.
 type interval struct{ from, to history.Time }
@@ -31,9 +37,11 @@ func (c *checker) measureRun() {
 	report.MissedBlocks = c.measureSignedShare(new(Figures), heights)
 	details := c.measureHeights(new(Figures), heights)
 	slices.SortStableFunc(details, func(a, b Height) int { return cmp.Compare(b.Interval, a.Interval) })
-	report.SlowestHeights = details[:min(len(details), slowHeightCount)]
-	for index, detail := range report.SlowestHeights {
-		report.SlowestHeights[index].Proposer = c.findProposer(detail.Height)
+	for index, detail := range details[:min(len(details), maxSlowHeightCount)] {
+		if index < minSlowHeightCount || detail.Interval > slowHeightSeconds {
+			c.explainHeight(&detail)
+			report.SlowestHeights = append(report.SlowestHeights, detail)
+		}
 	}
 	c.listEvents()
 	c.countMisbehavior()
@@ -79,6 +87,13 @@ func (c *checker) measureTransfers(figures *Figures, span interval) {
 		}
 	}
 	figures.TransactionLatency = summarizeLatencies(latencies)
+	latencies = latencies[:0]
+	for _, acceptance := range c.transfers.Acceptances {
+		if span.contains(history.Time(acceptance.SentNs)) {
+			latencies = append(latencies, slices.Repeat([]time.Duration{acceptance.Latency}, acceptance.TransferCount)...)
+		}
+	}
+	figures.AcceptanceLatency = summarizeLatencies(latencies)
 }
 
 func (c *checker) measureSignRequests(figures *Figures, span interval) {

@@ -48,9 +48,11 @@ type Figures struct {
 
 	// SignLatency covers the operator's requests. CommitLatency runs from a proposal's signature to each node's
 	// decision, and TransactionLatency from a transfer's arrival to its commit, or else to the end of the run.
+	// AcceptanceLatency is, for each accepted transfer, the duration of its request.
 	SignLatency        Latency `json:"sign_latency_ms"`
 	CommitLatency      Latency `json:"commit_latency_ms"`
 	TransactionLatency Latency `json:"tx_latency_ms"`
+	AcceptanceLatency  Latency `json:"acceptance_latency_ms"`
 	BlockInterval      Latency `json:"block_interval_ms"`
 	SignRefused        int     `json:"sign_refused"`
 	SignUnanswered     int     `json:"sign_unanswered"`
@@ -146,4 +148,5 @@ type Height struct {
 	Proposer         int     `json:"proposer"`
 	TransactionCount int     `json:"tx_count"`
 	CommitLatency    Latency `json:"commit_latency_ms"`
+	Rounds           []Round `json:"rounds"`
 }

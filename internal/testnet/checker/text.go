@@ -52,6 +52,7 @@ func (r *Report) printFigures(printLine func(string, ...any)) {
 		r.SkipCount)
 	printLine("  block interval\t%v", r.BlockInterval)
 	printLine("  commit latency\t%v", r.CommitLatency)
+	printLine("  acceptance latency\t%v", r.AcceptanceLatency)
 	printLine("  transfer latency\t%v; %d refusals, %d unanswered, %d resubmitted, %d uncommitted",
 		r.TransactionLatency, r.Transactions.Refused, r.Transactions.Unanswered,
 		r.Transactions.Resubmitted, r.Transactions.Uncommitted)
@@ -101,6 +102,9 @@ func (r *Report) printDetails(printLine func(string, ...any)) {
 		printLine("  height %d\t%.1f s\t%.2f s after the last\tround %d\tproposer %d\t%d transactions\tcommit latency %v",
 			height.Height, height.At, height.Interval, height.Round, height.Proposer, height.TransactionCount,
 			height.CommitLatency)
+		for number, round := range height.Rounds {
+			printLine("    round %d: %v", number, round)
+		}
 	}
 }
 

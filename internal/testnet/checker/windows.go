@@ -39,21 +39,36 @@ func (c *checker) countSuccessfulTransfers(heights []int64) (count int) {
 }
 
 func (c *checker) checkExpectations() {
-	checks := map[string]func(scenario.Expectation) (summary string, failures []string){
-		scenario.CheckHalted: c.checkHalted, scenario.CheckLive: c.checkLive, scenario.CheckPace: c.checkPace,
-		scenario.CheckMigrated: c.checkMigrated, scenario.CheckRecovered: c.checkRecovered,
-	}
+	delays := collectStepDelays(c.events)
 	for _, expectation := range c.run.Scenario.Expect {
-		summary, failures := checks[expectation.Check](expectation)
+		window := delays.resolveWindow(expectation, c.run.Scenario.Duration)
+		summary, failures := "not judged", []string{"late events left no time in the window"}
+		var figures Figures
+		if window.From < window.To {
+			summary, failures = c.checkWindow(window, (expectation.To - expectation.From).Duration())
+			figures = c.measureInterval(interval{c.toTime(window.From), c.toTime(window.To)})
+		}
+		if window != expectation {
+			summary += fmt.Sprintf("; late events moved it to %.1f-%.1f s", window.From, window.To)
+		}
 		for index, failure := range failures {
 			failures[index] = fmt.Sprintf("%s from %v to %v s: %s", expectation.Check, expectation.From, expectation.To, failure)
 		}
 		c.addFailures(failures)
 		c.report.Windows = append(c.report.Windows, Window{
-			Expectation: expectation, Passed: len(failures) == 0, Summary: summary,
-			Figures: c.measureInterval(interval{c.toTime(expectation.From), c.toTime(expectation.To)}),
+			Expectation: expectation, Passed: len(failures) == 0, Summary: summary, Figures: figures,
 		})
 	}
+}
+
+func (c *checker) checkWindow(window scenario.Expectation, scheduledLength time.Duration) (string, []string) {
+	if window.Check == scenario.CheckHalted {
+		return c.checkHalted(window, scheduledLength >= minReportedHalt)
+	}
+	return map[string]func(scenario.Expectation) (summary string, failures []string){
+		scenario.CheckLive: c.checkLive, scenario.CheckPace: c.checkPace,
+		scenario.CheckMigrated: c.checkMigrated, scenario.CheckRecovered: c.checkRecovered,
+	}[window.Check](window)
 }
 
 func (c *checker) checkPace(window scenario.Expectation) (summary string, failures []string) {
@@ -91,7 +106,7 @@ func (c *checker) checkLive(window scenario.Expectation) (summary string, failur
 	return fmt.Sprintf("%d commits, longest gap %.1f s", len(heights), longestGap.Seconds()), failures
 }
 
-func (c *checker) checkHalted(window scenario.Expectation) (summary string, failures []string) {
+func (c *checker) checkHalted(window scenario.Expectation, needsReport bool) (summary string, failures []string) {
 	from, to := c.toTime(window.From), c.toTime(window.To)
 	c.report.Resume = append(c.report.Resume, c.measureResume(to))
 	for _, height := range c.listHeights(from, to) {
@@ -113,7 +128,7 @@ func (c *checker) checkHalted(window scenario.Expectation) (summary string, fail
 			nodeHeights[status.Node] = max(nodeHeights[status.Node], status.Height)
 		}
 	}
-	if hasStartedNode && len(nodeHeights) == 0 && to.Sub(from) >= minReportedHalt {
+	if hasStartedNode && len(nodeHeights) == 0 && needsReport {
 		failures = append(failures, "nodes are running, but none reports the halt")
 	}
 	reportedHeights := slices.Compact(slices.Sorted(maps.Values(nodeHeights)))

@@ -140,6 +140,18 @@ type Event struct {
 	Duration time.Duration `json:"duration_ns,omitempty"`
 	// Error is set if the event could not be applied, which fails the run.
 	Error string `json:"error,omitempty"`
+	// Schedule is set for a step of the timeline, unless a restarted host repeats it.
+	Schedule *Schedule `json:"schedule,omitempty"`
+}
+
+// MaxEventDelay is the largest Schedule.Delay of a valid run.
+const MaxEventDelay = 10 * time.Second
+
+// Schedule relates an Event to the scenario's timeline.
+type Schedule struct {
+	At scenario.Seconds `json:"at_s"`
+	// Delay is the time from At to the step's start, less the time for which a trigger may hold it.
+	Delay time.Duration `json:"delay_ns"`
 }
 
 // Migration is one run of the migration command.

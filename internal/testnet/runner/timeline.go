@@ -21,7 +21,24 @@ type occurrence struct {
 	deadline time.Time
 	// isOverdue is set if the event's end came while it still waited.
 	isOverdue bool
-	end       func() error
+	// isRepeated is set if the event had started before this host restarted.
+	isRepeated bool
+	end        func() error
+}
+
+// getSchedule describes the start or the end of the occurrence, if that is applied at elapsed.
+func (o *occurrence) getSchedule(isEnd bool, elapsed time.Duration) *history.Schedule {
+	at, deadline := o.event.At, o.event.At.Duration()
+	if o.event.On != "" {
+		deadline += scenario.TriggerTimeout
+	}
+	if isEnd {
+		at += *o.event.For
+		deadline = max(deadline, at.Duration())
+	} else if o.isRepeated {
+		return nil
+	}
+	return &history.Schedule{At: at, Delay: max(elapsed-deadline, 0)}
 }
 
 // step is the start or the end of an occurrence.
@@ -36,7 +53,7 @@ type step struct {
 func planSteps(events []scenario.Event, elapsed time.Duration) []step {
 	var steps []step
 	for _, event := range events {
-		occurrence := &occurrence{event: event}
+		occurrence := &occurrence{event: event, isRepeated: event.At.Duration()+scenario.TriggerTimeout < elapsed}
 		planned := []step{{event.At, false, occurrence}}
 		if event.For != nil {
 			planned = append(planned, step{event.At + *event.For, true, occurrence})
@@ -67,7 +84,20 @@ func (r *run) executeTimeline(ctx context.Context) {
 			wakeTime = time.Now().Add(triggerPollInterval)
 		}
 		if sleepUntil(ctx, wakeTime) != nil {
+			r.recordMissedSteps(steps)
 			return
+		}
+	}
+}
+
+// recordMissedSteps fails the run if it has ended long after the time of a step that was never applied.
+func (r *run) recordMissedSteps(steps []step) {
+	elapsed := min(time.Since(r.start), r.network.Manifest.Scenario.Duration.Duration())
+	for _, missed := range steps {
+		if elapsed-missed.at.Duration() > history.MaxEventDelay {
+			r.network.RecordEvent(history.Event{
+				Description: missed.occurrence.event.String(), Error: "an earlier step lasted until the end of the run",
+			})
 		}
 	}
 }
@@ -116,6 +146,7 @@ func (r *run) startTriggered(ctx context.Context, armed []*occurrence) (waiting 
 func (r *run) startOccurrence(ctx context.Context, occurrence *occurrence, triggerTimedOut bool) {
 	record := history.Event{
 		Time: history.GetCurrentTime(), Description: occurrence.event.String(), TriggerTimedOut: triggerTimedOut,
+		Schedule: occurrence.getSchedule(false, time.Since(r.start)),
 	}
 	if occurrence.event.On != "" {
 		record.Description += " on=" + string(occurrence.event.On)
@@ -127,7 +158,10 @@ func (r *run) startOccurrence(ctx context.Context, occurrence *occurrence, trigg
 
 func (r *run) endOccurrence(occurrence *occurrence) {
 	if occurrence.end != nil {
-		record := history.Event{Time: history.GetCurrentTime(), Description: "end of " + occurrence.event.String()}
+		record := history.Event{
+			Time: history.GetCurrentTime(), Description: "end of " + occurrence.event.String(),
+			Schedule: occurrence.getSchedule(true, time.Since(r.start)),
+		}
 		r.recordOutcome(record, occurrence.end())
 	}
 }

@@ -44,3 +44,14 @@ func TestVoteTriggerNeedsOverHalfThePowerInOneRound(t *testing.T) {
 	require.Equal(t, round, findMajorityRound(table, scenario.OnPrevote, numbers, powers))
 	require.Zero(t, findMajorityRound(table, scenario.OnPrecommit, numbers, powers))
 }
+
+func TestScheduleDelayExcludesTriggerTimeout(t *testing.T) {
+	events := []scenario.Event{{At: 15, Do: scenario.Kill, On: scenario.OnPrevote, For: new(scenario.Seconds(20))}}
+	kill := planSteps(events, 0)[0].occurrence
+	require.Zero(t, kill.getSchedule(false, 18*time.Second).Delay)
+	require.Equal(t, 5*time.Second, kill.getSchedule(false, 23*time.Second).Delay)
+	require.Equal(t, time.Second, kill.getSchedule(true, 36*time.Second).Delay)
+	repeated := planSteps(events, 30*time.Second)[0].occurrence
+	require.Nil(t, repeated.getSchedule(false, 30*time.Second))
+	require.EqualValues(t, 35, repeated.getSchedule(true, 35*time.Second).At)
+}
