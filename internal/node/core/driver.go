@@ -1,7 +1,8 @@
 // Package core holds a node's decisions around consensus: when a decided block may commit, whether the
 // node's state is the latest, and whether the chain is halted. It has no goroutine, clock or I/O, so
 // the node and the simulator run the same code. Times are monotonic, and must include the time that
-// the machine spent suspended. No decision depends on a wall clock or on a block's time.
+// the machine spent suspended. No wall clock can allow a commit: the times of blocks can only shorten the
+// period for which the commit gate stays open.
 package core
 
 import (
