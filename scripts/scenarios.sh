@@ -16,7 +16,8 @@ list_ci_scenarios() {
 }
 
 list_scenarios() {
-  find scenarios -name '*.json' | sort | xargs jq -r --arg size "$1" '
+  # The files in scenarios/pace are goals for virtual time.
+  find scenarios -name '*.json' -not -path 'scenarios/pace/*' | sort | xargs jq -r --arg size "$1" '
     select(.about | startswith("For several machines") | not)
     | select((([.stake[][0]] | add) >= 70 or .tx.per_s >= 1000) == ($size == "large"))
     | input_filename | ltrimstr("scenarios/") | rtrimstr(".json")' | grep -vxFf <(list_ci_scenarios)

@@ -29,7 +29,7 @@ type Member struct {
 	powerLossCount, diskErrorCount, cloneUseCount int
 	flushTimes                                    []time.Duration
 	throttles                                     []scenario.MegabitsPerSecond
-	// defaultRate is the scenario's node_mbit_s, or zero.
+	// defaultRate is the result of Layout.GetLinkRate.
 	defaultRate scenario.MegabitsPerSecond
 }
 
@@ -85,7 +85,7 @@ func (m *Member) setThrottles(throttles []scenario.MegabitsPerSecond) {
 	if len(throttles) > 0 {
 		rate = slices.Min(throttles)
 	}
-	m.Conditions.BitsPerSecond.Store(int64(rate * 1e6))
+	m.Conditions.BitsPerSecond.Store(rate.ToBitsPerSecond())
 }
 
 // forEachMember calls apply for all members, at most limit at a time if limit is positive, and joins the errors.

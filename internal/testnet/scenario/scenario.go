@@ -33,6 +33,9 @@ func (m Milliseconds) Duration() time.Duration {
 // MegabitsPerSecond is the rate of a link.
 type MegabitsPerSecond float64
 
+// ToBitsPerSecond converts the rate.
+func (m MegabitsPerSecond) ToBitsPerSecond() int64 { return int64(m * 1e6) }
+
 // Scenario is the content of a scenario file.
 type Scenario struct {
 	Name     string  `json:"name"`
@@ -59,6 +62,8 @@ type Network struct {
 	LossPercent   float64                 `json:"loss_pct"`
 	// NodeRate caps each process in each direction, if it is set.
 	NodeRate *MegabitsPerSecond `json:"node_mbit_s,omitempty"`
+	// SignerRate replaces NodeRate for signers, if it is set.
+	SignerRate *MegabitsPerSecond `json:"signer_mbit_s,omitempty"`
 }
 
 // GetRoundTrip returns the round-trip time between two sites, and whether the model defines it.

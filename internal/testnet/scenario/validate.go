@@ -145,6 +145,7 @@ func (n *Network) validate() error {
 		checkRange("network.jitter_pct", n.JitterPercent, 0, 100),
 		checkRange("network.loss_pct", n.LossPercent, 0, 100),
 		checkOptionalRange("network.node_mbit_s", n.NodeRate, minLinkRate, maxLinkRate),
+		checkOptionalRange("network.signer_mbit_s", n.SignerRate, minLinkRate, maxLinkRate),
 	)
 }
 

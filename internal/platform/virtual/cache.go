@@ -1,0 +1,125 @@
+//go:build virtualtime
+
+package virtual
+
+import (
+	"hash/maphash"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A bucket fills one cache line.
+	bucketSize  = 8
+	bucketCount = 1 << 19
+	// maxCachedResultCount covers the blocks that nodes work on at one time.
+	maxCachedResultCount = 32
+)
+
+var (
+	fingerprintSeed = maphash.MakeSeed()
+	// validSignatures is a set-associative cache.
+	validSignatures [bucketCount][bucketSize]atomic.Uint64
+)
+
+// fingerprint identifies the input of a pure function. It has 64 bits, which suffices only for a test network.
+type fingerprint uint64
+
+// addParts returns the fingerprint of the input so far, followed by parts.
+func (f fingerprint) addParts(parts [][]byte) fingerprint {
+	const multiplier = 0x9e3779b97f4a7c15
+	for _, part := range parts {
+		f = f*multiplier + fingerprint(maphash.Bytes(fingerprintSeed, part))
+	}
+	return f*multiplier + fingerprint(len(parts))
+}
+
+func computeFingerprint(parts [][]byte) fingerprint { return fingerprint(0).addParts(parts) }
+
+func isSignatureValid(signature fingerprint) bool {
+	bucket := &validSignatures[signature%bucketCount]
+	for index := range bucket {
+		if bucket[index].Load() == uint64(signature) {
+			return true
+		}
+	}
+	return false
+}
+
+func markSignatureValid(signature fingerprint) {
+	validSignatures[signature%bucketCount][rand.IntN(bucketSize)].Store(uint64(signature))
+}
+
+// VerifyOnce returns the verdict of verify, which depends only on inputs. It skips verify if any process has found
+// the same inputs valid.
+func VerifyOnce(verify func() bool, inputs ...[]byte) bool {
+	signature := computeFingerprint(inputs)
+	if isSignatureValid(signature) {
+		return true
+	}
+	isValid := verify()
+	if isValid {
+		markSignatureValid(signature)
+	}
+	return isValid
+}
+
+// BatchVerdicts is VerifyOnce for the signatures of one batch. The zero value is ready, as is one after Publish.
+type BatchVerdicts struct{ pending []pendingVerdict }
+
+type pendingVerdict struct {
+	index     int
+	signature fingerprint
+}
+
+// IsKnownValid reports whether any process has found the signature with the same messageParts and inputs valid. If
+// not, the caller verifies it, and its verdict has the given index in the argument of Publish.
+func (b *BatchVerdicts) IsKnownValid(index int, messageParts [][]byte, inputs ...[]byte) bool {
+	signature := computeFingerprint(inputs).addParts(messageParts)
+	if isSignatureValid(signature) {
+		return true
+	}
+	b.pending = append(b.pending, pendingVerdict{index, signature})
+	return false
+}
+
+// Publish shares the true verdicts with all processes if areExact is set, and ends the batch.
+func (b *BatchVerdicts) Publish(verdicts []bool, areExact bool) {
+	for _, pending := range b.pending {
+		if areExact && verdicts[pending.index] {
+			markSignatureValid(pending.signature)
+		}
+	}
+	b.pending = b.pending[:0]
+}
+
+// Cache shares the latest results of a pure function between processes. The zero value is empty.
+type Cache[Value any] struct {
+	mutex   sync.Mutex
+	entries []cacheEntry[Value]
+}
+
+type cacheEntry[Value any] struct {
+	input    fingerprint
+	getValue func() (Value, error)
+}
+
+// Get returns the result of compute, which depends only on inputs and must not call Charge. The result must not be
+// modified.
+func (c *Cache[Value]) Get(compute func() (Value, error), inputs ...[]byte) (Value, error) {
+	return c.findOrAddEntry(computeFingerprint(inputs), compute).getValue()
+}
+
+func (c *Cache[Value]) findOrAddEntry(input fingerprint, compute func() (Value, error)) cacheEntry[Value] {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range c.entries {
+		if entry.input == input {
+			return entry
+		}
+	}
+	added := cacheEntry[Value]{input, sync.OnceValues(compute)}
+	c.entries = append(c.entries[max(0, len(c.entries)+1-maxCachedResultCount):], added)
+	return added
+}

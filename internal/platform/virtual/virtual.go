@@ -1,0 +1,39 @@
+// Package virtual holds the hooks through which production code runs in virtual time: many nodes and signers in one
+// operating-system process, on a clock that advances only while every goroutine is blocked.
+//
+// The CPU model and the caches exist only under the build tag virtualtime. Without it every hook is a stub that the
+// compiler removes. See docs/testing/virtual-time.md.
+package virtual
+
+import "errors"
+
+// ErrKilled is the result of I/O in a killed virtual process.
+var ErrKilled = errors.New("the virtual process was killed")
+
+// Work is a unit for which a virtual process is charged CPU time. Each has a row in costs.go.
+type Work uint8
+
+// The units of work.
+const (
+	// SocketCall is one read or write, with its wake-up and the handling of its message.
+	SocketCall Work = iota
+	// Packet is a TCP segment or an acknowledgement, in either direction.
+	Packet
+	SocketKilobyte
+	FileKilobyte
+	// HashedKilobyte is SHA-256, and CodedKilobyte is Reed-Solomon coding of a block with 50 data chunks.
+	HashedKilobyte
+	CodedKilobyte
+	HashedTransaction
+	CheckedTransaction
+	ExecutedTransaction
+	Signing
+	SingleSignature
+	// SignatureBatch is the fixed cost of a batch of HintedSignature or UnhintedSignature.
+	SignatureBatch
+	HintedSignature
+	UnhintedSignature
+	Handshake
+	// WorkKindCount is the number of units above.
+	WorkKindCount
+)
