@@ -13,9 +13,8 @@ def check_upgrade():
     cluster.run_admin("key", "export", "validator", "--format=cometbft", "--key-file=key.json", "--state-file=state.json")
     cluster.run_admin(*import_arguments, "--no-history")
     cluster.binary = "2c8fdea" if IS_CONTROL else "haltsafe"
-    for name in "wab":
-        cluster.kill_replicas(name)
-        cluster.start_replicas(name)
+    cluster.kill_replicas("abw")
+    cluster.start_replicas("abw")
     if not wait_until(lambda: cluster.get_status()["keys"][0].get("moved"), 60):
         return True, "the key is not retired"
     cluster.run_admin(*import_arguments, "--no-history")

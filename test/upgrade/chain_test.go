@@ -81,7 +81,9 @@ func (n *network) killInMidHeight() (height int64, blockHash string) {
 	return height, n.readPrecommits(height)[n.keys[0].String()]
 }
 
-var releasedRules = map[string]chain.RulesVersion{firstRelease: chain.RulesV1, secondRelease: chain.RulesV2}
+var releasedRules = map[string]chain.RulesVersion{
+	firstRelease: chain.RulesV1, secondRelease: chain.RulesV2, thirdRelease: chain.RulesV3,
+}
 
 func (n *network) requireActivation(lockedHeight int64, lockedHash string) {
 	archive := n.getClient(archiveIndex)
@@ -201,22 +203,9 @@ func testChainContinuesAfterAnUpgradeInMidHeight(t *testing.T, release string) {
 	n.requireNoConflictingSignature()
 }
 
-// The second upgrade uses a halt height, with a rotation pending.
-func TestNewNodeSyncsAcrossEveryRulesVersion(t *testing.T) {
-	n := newNetwork(t, firstRelease)
-	n.startValidators()
-	n.startNode(archiveIndex)
-	n.createHistory()
-	n.killProcesses()
-
-	installRelease(t, n.Shell, secondRelease)
-	n.pinGenesis("signer*", "genesis.json")
-	n.startValidators()
-	n.startNode(archiveIndex)
-	n.waitUntilAllKeysSign()
-	n.startRotation()
-	n.Run("haltsafe tx withdraw-rewards $VALIDATOR1 --key-file customer.json --node $RPC")
-	haltHeight := getHeight(t, n.getClient(0)) + 205
+// stopAtHaltHeight restarts every node with a halt height in blockCount blocks, and kills all processes there.
+func (n *network) stopAtHaltHeight(blockCount int64) (haltHeight int64, blockHash string, funds []string) {
+	haltHeight = getHeight(n.t, n.getClient(0)) + blockCount
 	n.killProcesses()
 	for _, home := range replicaHomes {
 		n.startReplica(home)
@@ -226,15 +215,52 @@ func TestNewNodeSyncsAcrossEveryRulesVersion(t *testing.T) {
 		n.kill[home] = n.Start(home, fmt.Sprintf("haltsafe node start --home %s --halt-height %d", home, haltHeight))
 	}
 	for index := range validatorCount + 1 {
-		waitForHeight(t, n.getClient(index), haltHeight)
+		waitForHeight(n.t, n.getClient(index), haltHeight)
 	}
-	expectedFunds := n.readFunds(0)
+	last, err := n.getClient(archiveIndex).Block(n.t.Context(), &haltHeight)
+	require.NoError(n.t, err)
+	funds = n.readFunds(0)
 	n.killProcesses()
+	return haltHeight, last.BlockID.Hash.String(), funds
+}
 
-	installUpgrade(t, n.Shell)
+// startChain starts the validators and the archive node, and waits until every key signs.
+func (n *network) startChain() {
 	n.startValidators()
 	n.startNode(archiveIndex)
 	n.waitUntilAllKeysSign()
+}
+
+// Each upgrade from 0.2.0 on uses a halt height, with a rotation pending. The chain may skip 0.3.0.
+func TestNewNodeSyncsAcrossEveryRulesVersion(t *testing.T) {
+	t.Parallel()
+	for _, lastRelease := range []string{secondRelease, thirdRelease} {
+		t.Run(lastRelease, func(t *testing.T) { testNewNodeSyncsAcrossEveryRulesVersion(t, lastRelease) })
+	}
+}
+
+func testNewNodeSyncsAcrossEveryRulesVersion(t *testing.T, lastRelease string) {
+	n := newNetwork(t, firstRelease)
+	n.startValidators()
+	n.startNode(archiveIndex)
+	n.createHistory()
+	n.killProcesses()
+
+	installRelease(t, n.Shell, secondRelease)
+	n.pinGenesis("signer*", "genesis.json")
+	n.startChain()
+	n.startRotation()
+	n.Run("haltsafe tx withdraw-rewards $VALIDATOR1 --key-file customer.json --node $RPC")
+	haltHeight, haltHash, expectedFunds := n.stopAtHaltHeight(205)
+	if n.release = lastRelease; lastRelease == thirdRelease {
+		installRelease(t, n.Shell, thirdRelease)
+		n.startChain()
+		haltHeight, haltHash, _ = n.stopAtHaltHeight(30)
+	}
+
+	installUpgrade(t, n.Shell)
+	n.startChain()
+	n.requireActivation(haltHeight, haltHash)
 	require.Equal(t, expectedFunds, n.readFunds(0))
 	n.completeRotation()
 	n.waitUntilAllKeysSign()

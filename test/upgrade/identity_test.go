@@ -4,7 +4,6 @@ package upgrade
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -20,13 +19,11 @@ func TestDiskImageFromBeforeUpgradeCountsAsMoved(t *testing.T) {
 	n.startValidators()
 	waitForHeight(t, n.getClient(0), 10)
 	n.Run("mkdir image; cp -a signer1/a/{config,keys} image; mkdir image/data; cp signer1/a/data/log.? image/data")
+	n.killProcesses()
 	installUpgrade(t, n.Shell)
-	for _, home := range replicaHomes {
-		n.kill[home]()
-		n.startReplica(home)
-		n.Run("haltsafe signer status --wait 2m --home " + filepath.Dir(home) + "/admin")
-		n.waitUntilAllKeysSign()
-	}
+	n.startValidators()
+	n.Run("for home in signer*/admin; do haltsafe signer status --wait 2m --home $home; done")
+	n.waitUntilAllKeysSign()
 	waitForHeight(t, n.getClient(0), getHeight(t, n.getClient(0))+20)
 
 	for _, name := range []string{"node2", "signer1/a"} {

@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 
 func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{firstRelease, secondRelease} {
+	for _, release := range []string{firstRelease, secondRelease, thirdRelease} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }

@@ -47,18 +47,22 @@ func (u *rollingUpgrade) startReplica(name string) {
 		"haltsafe signer start --home "+filepath.Join(u.cluster, name), syscall.SIGTERM)
 }
 
-// readNextCommit reports whether the next canonical commit has the key's precommit. One for nil counts, as it does for
-// downtime slashing: a node casts it when the others commit before it has the block.
-func (u *rollingUpgrade) readNextCommit() (hasKey bool) {
-	u.height++
-	waitForHeight(u.t, u.client, u.height+1)
-	result, err := u.client.Block(u.t.Context(), new(u.height+1))
-	require.NoError(u.t, err)
-	require.Empty(u.t, result.Block.Evidence.Evidence)
+// hasPrecommit waits for the canonical commit of height, and reports whether key is in it. A precommit for nil counts,
+// as it does for downtime slashing: a node casts it when the others commit before it has the block.
+func hasPrecommit(t *testing.T, client *rpchttp.HTTP, key chain.PublicKey, height int64) bool {
+	waitForHeight(t, client, height+1)
+	result, err := client.Block(t.Context(), new(height+1))
+	require.NoError(t, err)
+	require.Empty(t, result.Block.Evidence.Evidence)
 	return slices.ContainsFunc(result.Block.LastCommit.Signatures, func(signature cmttypes.CommitSig) bool {
 		return signature.BlockIDFlag != cmttypes.BlockIDFlagAbsent &&
-			chain.Address(signature.ValidatorAddress) == u.key.Address()
+			chain.Address(signature.ValidatorAddress) == key.Address()
 	})
+}
+
+func (u *rollingUpgrade) readNextCommit() (hasKey bool) {
+	u.height++
+	return hasPrecommit(u.t, u.client, u.key, u.height)
 }
 
 // requireNoMissedBlock checks all commits so far, and one of a height that has not begun.
@@ -122,7 +126,7 @@ func testRollingUpgradeWithNativeKey(t *testing.T) {
 
 // Nodes 0 and 1 have key files, and each key holder has one node of the signer's key.
 func testRollingUpgradeWithStockKey(t *testing.T) {
-	n := &stockNetwork{Shell: newShell(t, thirdRelease), t: t}
+	n := newStockNetwork(t, thirdRelease)
 	initializeCluster(n.Shell, "main", n.GetHost(4))
 	u := startReleasedCluster(t, n.Shell, "main")
 	n.generateKey()

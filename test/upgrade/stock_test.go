@@ -25,18 +25,30 @@ type stockNetwork struct {
 	t     *testing.T
 	key   chain.PublicKey
 	peers []string
+	// killReplica is indexed by home.
+	killReplica map[string]func()
+}
+
+func newStockNetwork(t *testing.T, release string) *stockNetwork {
+	return &stockNetwork{Shell: newShell(t, release), t: t, killReplica: map[string]func(){}}
+}
+
+func (n *stockNetwork) startReplicas(cluster string, names ...string) {
+	for _, name := range names {
+		home := cluster + "/" + name
+		n.killReplica[home] = n.Start(cluster+"-"+name, "haltsafe signer start --home "+home)
+	}
+}
+
+func (n *stockNetwork) killReplicas(cluster string, names ...string) {
+	for _, name := range names {
+		n.killReplica[cluster+"/"+name]()
+	}
 }
 
 func (n *stockNetwork) startCluster(name string) (kill func()) {
-	var kills []func()
-	for _, replica := range []string{"a", "b", "w"} {
-		kills = append(kills, n.Start(name+"-"+replica, fmt.Sprintf("haltsafe signer start --home %s/%s", name, replica)))
-	}
-	return func() {
-		for _, kill := range kills {
-			kill()
-		}
-	}
+	n.startReplicas(name, "a", "b", "w")
+	return func() { n.killReplicas(name, "a", "b", "w") }
 }
 
 func (n *stockNetwork) attachNode(cluster, replica string, nodeIndex int) {
@@ -116,7 +128,7 @@ func (n *stockNetwork) generateKey() {
 // startStockNetwork starts two validators: node 0 has a key file and nearly all of the power, and node 1 uses the
 // signer.
 func startStockNetwork(t *testing.T, release string) (n *stockNetwork, killCluster func()) {
-	n = &stockNetwork{Shell: newShell(t, release), t: t}
+	n = newStockNetwork(t, release)
 	initializeCluster(n.Shell, "main", n.GetHost(2))
 	killCluster = n.startCluster("main")
 	n.generateKey()

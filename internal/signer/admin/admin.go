@@ -42,8 +42,6 @@ type Admin struct {
 	// view, if set, replaces the registry of a read-only home, with entries that the home has not stored.
 	view      atomic.Pointer[registry.Registry]
 	viewMutex sync.Mutex
-	// protocolVersions holds the version of the latest connection to each replica, by its name.
-	protocolVersions sync.Map
 }
 
 // Open reads the admin home at path. The home of a key holder serves too, except for issuing certificates.

@@ -108,6 +108,9 @@ func (r replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
 func (a *Admin) dialReplica(ctx context.Context, endpoint transport.Endpoint) (*transport.Connection, error) {
 	for {
 		connection, err := transport.Administration.Dial(ctx, a.options.Environment.Network, a.home.GetCredential(), endpoint)
+		if errors.Is(err, transport.ErrIncompatibleRelease) {
+			return nil, runningReplicaError{err}
+		}
 		if !errors.Is(err, transport.ErrBusy) {
 			return connection, err
 		}
@@ -154,10 +157,7 @@ func (a *Admin) sendRequest(
 		return err
 	}
 	request.Invocation = a.options.Invocation
-	a.protocolVersions.Store(endpoint.Name, connection.Version)
-	if connection.Version < transport.Administration.MaxVersion {
-		request, handleResponse = convertToVersion2(request, handleResponse)
-	} else if request.Update != nil {
+	if request.Update != nil {
 		request.Update = new(request.Update.OmitSignedRegistry())
 	}
 	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
@@ -170,9 +170,6 @@ func (a *Admin) sendRequest(
 		var response control.Response
 		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
 			return fmt.Errorf("decode response: %w", err)
-		}
-		if response.Status != nil {
-			response.Status.ProtocolVersion = connection.Version
 		}
 		if err := handleResponse(response); err != nil {
 			connection.Close(err)
@@ -233,9 +230,6 @@ func (a *Admin) callCurrentMembers(call func(index int) (control.Response, error
 
 func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection keySelection) (control.Response, error) {
 	var response control.Response
-	if err := a.checkHomeFormat(ctx); err != nil {
-		return response, err
-	}
 	err := a.exchangeUpdates(index, func(update home.Update) (received home.Update, err error) {
 		response, err = a.callReplica(ctx, index, control.Request{Update: &update, Status: true, StatusKeys: selection})
 		if err != nil {
@@ -301,7 +295,8 @@ func (a *Admin) waitForMajority(ctx context.Context) error {
 // getRetryTimeout returns for how long to synchronize again after majorityErr, the result of checkMajority.
 func getRetryTimeout(majorityErr error) time.Duration {
 	_, isRefused := errors.AsType[*transport.RefusalError](majorityErr)
-	if majorityErr == nil || isRefused || errors.Is(majorityErr, errLocalHome) {
+	if majorityErr == nil || isRefused || errors.Is(majorityErr, errLocalHome) ||
+		errors.Is(majorityErr, transport.ErrIncompatibleRelease) {
 		return stragglerTimeout
 	}
 	return majorityTimeout

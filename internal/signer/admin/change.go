@@ -124,9 +124,6 @@ func (a *Admin) publishChange(ctx context.Context, next *change) error {
 			next.ClaimFloors[key.ID()] = lease.ClaimFloor{IsPending: true}
 		}
 	}
-	if err := a.checkReplicaVersions(next); err != nil {
-		return err
-	}
 	if err := a.confirmLock(ctx, next); err != nil {
 		return err
 	}

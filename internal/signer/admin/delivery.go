@@ -16,7 +16,7 @@ const relayTimeout = 3 * time.Second
 // errPartialDelivery means that a change is in force, but not on every running replica.
 var errPartialDelivery = errors.New("a running replica lacks the change, so repair that and repeat the command")
 
-// runningReplicaError is the failure of a request to a replica that has completed its handshake.
+// runningReplicaError is the failure of a request to a replica that has answered the handshake.
 type runningReplicaError struct{ error }
 
 func (e runningReplicaError) Unwrap() error { return e.error }

@@ -13,7 +13,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
-	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
 // ExportKey retires a stock key on every replica, and only then returns it with its final record.
@@ -218,13 +217,6 @@ func (e *exportAttempt) readExports(ctx context.Context) (map[protocol.KeyID]*re
 	all := e.synchronize(ctx, selectKeys(e.keys...))
 	if err := all.joinErrors(); err != nil {
 		return nil, fmt.Errorf("retiring a stock key needs every replica: %w", err)
-	}
-	for index, reply := range all {
-		// Such a replica would retire the keys, but report no RetireToken.
-		if reply.status.ProtocolVersion < transport.Administration.MaxVersion {
-			return nil, fmt.Errorf("replica %s runs an earlier release: upgrade it before retiring a stock key",
-				e.GetRegistry().Cluster.Members[index].Name)
-		}
 	}
 	isSuperseded := func(status *protocol.KeyStatus) bool { return e.transfers != nil && status.RetireToken != e.token }
 	exports, statusesByKey := map[protocol.KeyID]*registry.Export{}, all.groupByKey()

@@ -52,6 +52,9 @@ func (a *Admin) checkMajorityIsLost(ctx context.Context, hasNoOtherSigner bool) 
 	}
 	runningCount := all.countReachable()
 	for _, reply := range all {
+		if errors.Is(reply.err, transport.ErrIncompatibleRelease) {
+			return fmt.Errorf("cluster %q is running another release: %w", name, reply.err)
+		}
 		if _, isRefused := errors.AsType[*transport.RefusalError](reply.err); isRefused {
 			runningCount++
 		}

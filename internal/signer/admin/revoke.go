@@ -15,14 +15,10 @@ import (
 // RevokeCredentials revokes the certificate with each serial, or all certificates of each named node or observer,
 // and closes their connections. Without mayStopSigning it refuses to stop a key.
 func (a *Admin) RevokeCredentials(ctx context.Context, serialsOrNames []string, mayStopSigning bool) error {
-	revoke := a.applyCheckedRevocation
 	if mayStopSigning {
-		revoke = a.forceRevocation
+		return a.forceRevocation(ctx, serialsOrNames)
 	}
-	if err := revoke(ctx, serialsOrNames); err != nil {
-		return err
-	}
-	return a.checkRevokedNames(serialsOrNames)
+	return a.applyCheckedRevocation(ctx, serialsOrNames)
 }
 
 func (a *Admin) applyCheckedRevocation(ctx context.Context, serialsOrNames []string) error {
@@ -43,10 +39,7 @@ func (a *Admin) forceRevocation(ctx context.Context, serialsOrNames []string) er
 	if err := a.planRevocation(reader.GetRegistry(), status, next, serialsOrNames); err != nil {
 		return errors.Join(err, status.checkComplete())
 	}
-	err := a.checkHomeFormat(ctx)
-	if err == nil {
-		err = a.mergeChange(next)
-	}
+	err := a.mergeChange(next)
 	if err != nil || reader.view.Load() != nil {
 		contents, _ := reader.GetRegistry().Merge(next.Registry)
 		reader.view.Store(contents)

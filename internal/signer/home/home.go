@@ -58,11 +58,10 @@ type SecretReader func() (keystore.Secret, error)
 type Home struct {
 	Path string
 
-	credential       atomic.Pointer[pki.Credential]
-	registry         atomic.Pointer[registry.Registry]
-	readSecret       SecretReader
-	openKeyStore     func() (*keystore.Store, error)
-	hasEarlierFormat atomic.Bool
+	credential   atomic.Pointer[pki.Credential]
+	registry     atomic.Pointer[registry.Registry]
+	readSecret   SecretReader
+	openKeyStore func() (*keystore.Store, error)
 	// privateKeys holds each keystore.PrivateKey that this process has read or written, by public key.
 	privateKeys sync.Map
 	// unreadableKeys holds the public keys that another process has stored under a later passphrase.
@@ -155,12 +154,8 @@ func (h *Home) readRegistry() error {
 		return fmt.Errorf("%s: %w", h.Join(RegistryFile), err)
 	}
 	h.registry.Store(contents)
-	h.hasEarlierFormat.Store(contents.Version < registry.FormatVersion)
 	return nil
 }
-
-// HasEarlierFormat reports whether the registry file was that of the previous release when it was last read.
-func (h *Home) HasEarlierFormat() bool { return h.hasEarlierFormat.Load() }
 
 // decodedRegistries is keyed by the hash of their text. Every exchange reads the same few texts again.
 var decodedRegistries, _ = lru.New[[sha256.Size]byte, *registry.Registry](4) // It fails only for a size below 1.

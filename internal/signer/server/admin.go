@@ -45,7 +45,7 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 			if err := s.handleRequest(ctx, connection.Remote, request, &response); err != nil {
 				response.Error = err.Error()
 			}
-			if response.Update != nil && connection.Version == transport.Administration.MaxVersion {
+			if response.Update != nil {
 				response.Update = new(response.Update.OmitSignedRegistry())
 			}
 			connection.Send(transport.KindAdmin, protocol.EncodeJSON(response))

@@ -38,9 +38,8 @@ func (s *server) dropStaleEntries(ctx context.Context) error {
 				continue
 			}
 			hasEntry = true
-			// A replica on an earlier release cannot store the change, and commands would fail until its upgrade.
 			status := (stockBackend{s}).GetKeyStatus(id)
-			if status == nil || !status.Lease.IsEpochDurable || status.Lease.HasEarlierRelease {
+			if status == nil || !status.Lease.IsEpochDurable {
 				continue
 			}
 			if hasExport && s.hasStaleExport(key, status) {

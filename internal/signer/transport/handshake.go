@@ -88,8 +88,8 @@ func (s Service) dialWithTimeout(
 	stream := tls.Client(socket, newTLSConfig(credential, s))
 	connection, err := completeHandshake(ctx, socket, stream, credential, true, timeout)
 	if isAlert(err, noApplicationProtocolAlert) {
-		return nil, fmt.Errorf("%s supports none of the protocol versions %q: upgrade the older end",
-			endpoint.Address, s.listProtocolNames())
+		return nil, fmt.Errorf("%s supports none of the protocol versions %q, so %w",
+			endpoint.Address, s.listProtocolNames(), ErrIncompatibleRelease)
 	}
 	if isAlert(err, busyAlert) {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", endpoint.Address, ErrBusy)
@@ -116,10 +116,18 @@ func Accept(ctx context.Context, socket net.Conn, credential *pki.Credential) (*
 	admitted := &admittedSocket{Conn: socket, queueDeadline: time.Now().Add(MaxHandshakeQueueTime)}
 	config := newTLSConfig(credential, Signing, Administration)
 	defer admitted.releaseSlot()
-	config.GetConfigForClient = admitted.acquireSlot
+	isIncompatible := false
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		isIncompatible = Signing.isIncompatible(hello.SupportedProtos) || Administration.isIncompatible(hello.SupportedProtos)
+		return admitted.acquireSlot(hello)
+	}
 	// acquireSlot lifts this deadline: giving up on a slow client would waste the work that is done for it.
 	_ = socket.SetReadDeadline(time.Now().Add(handshakeTimeout)) // The handshake reports a closed socket.
-	return completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false, maxHandshakeTimeout)
+	connection, err := completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false, maxHandshakeTimeout)
+	if err != nil && isIncompatible {
+		return nil, fmt.Errorf("%w, so %w", err, ErrIncompatibleRelease)
+	}
+	return connection, err
 }
 
 func completeHandshake(

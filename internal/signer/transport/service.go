@@ -2,13 +2,19 @@ package transport
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // noApplicationProtocolAlert is a server's answer to a client with which it shares no version.
 const noApplicationProtocolAlert tls.AlertError = 120
+
+// ErrIncompatibleRelease means that the other end is running, but shares no version of a Service with this release.
+var ErrIncompatibleRelease = errors.New("the releases cannot run together: to upgrade from 0.1.0 or 0.2.0, stop " +
+	"all replicas and Haltsafe nodes, and then start them with the new binary (see docs/operating/upgrading.md)")
 
 // Service is a protocol on a replica's port, with the versions that this release implements. ALPN selects the
 // highest version that both ends share. A release keeps its predecessor's MaxVersion in its range, so that
@@ -19,10 +25,10 @@ type Service struct {
 }
 
 var (
-	// Signing carries the frames of nodes, and those between replicas. Version 3 differs only in the registry format.
-	Signing = Service{Name: "haltsafe-signer", MinVersion: 2, MaxVersion: 3}
+	// Signing carries the frames of nodes, and those between replicas.
+	Signing = Service{Name: "haltsafe-signer", MinVersion: 3, MaxVersion: 3}
 	// Administration carries one request of package control, and its response.
-	Administration = Service{Name: "haltsafe-admin", MinVersion: 2, MaxVersion: 3}
+	Administration = Service{Name: "haltsafe-admin", MinVersion: 3, MaxVersion: 3}
 )
 
 // listProtocolNames returns the ALPN names, most preferred first.
@@ -32,6 +38,13 @@ func (s Service) listProtocolNames() []string {
 		names = append(names, fmt.Sprintf("%s/%d", s.Name, version))
 	}
 	return names
+}
+
+// isIncompatible reports whether protocolNames has versions of the service, and none that this release implements.
+func (s Service) isIncompatible(protocolNames []string) bool {
+	isOfService := func(name string) bool { return strings.HasPrefix(name, s.Name+"/") }
+	isOffered := func(name string) bool { return slices.Contains(protocolNames, name) }
+	return slices.ContainsFunc(protocolNames, isOfService) && !slices.ContainsFunc(s.listProtocolNames(), isOffered)
 }
 
 func parseProtocolName(name string) (serviceName string, version int, err error) {

@@ -165,3 +165,24 @@ func TestHandshakeSelectsHighestCommonVersion(t *testing.T) {
 	_, err = nextRelease.Dial(t.Context(), network, node, endpoint)
 	require.ErrorContains(t, err, "supports none of the protocol versions")
 }
+
+func TestBothEndsOfVersion2HandshakeNameUpgradeStep(t *testing.T) {
+	replica := issueCredential(t, newAuthority(t), pki.RoleReplica, "a")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	for _, service := range []Service{Signing, Administration} {
+		service.MinVersion, service.MaxVersion = 2, 2
+		dialErrors := make(chan error, 1)
+		go func() {
+			_, err := service.Dial(t.Context(), platform.NewProduction().Network, replica,
+				Endpoint{Name: "a", Address: listener.Addr().String()})
+			dialErrors <- err
+		}()
+		socket, err := listener.Accept()
+		require.NoError(t, err)
+		_, err = Accept(t.Context(), socket, replica)
+		require.ErrorIs(t, err, ErrIncompatibleRelease)
+		require.ErrorIs(t, <-dialErrors, ErrIncompatibleRelease)
+	}
+}
