@@ -61,6 +61,7 @@ func (c *checker) measureInterval(span interval) Figures {
 	figures.OfferedPerSecond = float64(figures.Transactions.Submitted) / seconds
 	c.measureUsage(&figures, span)
 	c.measureTraffic(&figures, span)
+	figures.NodeLoad = c.measureNodeLoad(span)
 	return figures
 }
 

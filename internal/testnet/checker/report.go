@@ -68,6 +68,7 @@ type Figures struct {
 	MessagesPerNodeBlock  Distribution `json:"messages_per_node_block"`
 	BytesPerNodeBlock     Distribution `json:"bytes_per_node_block"`
 	BusiestNode           string       `json:"busiest_node"`
+	NodeLoad              NodeLoad     `json:"node_load"`
 }
 
 // Latency summarizes Count durations, in milliseconds.

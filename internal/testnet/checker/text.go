@@ -70,6 +70,7 @@ func (r *Report) printFigures(printLine func(string, ...any)) {
 		printLine("  sent per node and block\t%.0f writes (max %.0f), %.0f kB (max %.0f, by %s)",
 			r.MessagesPerNodeBlock.Mean, r.MessagesPerNodeBlock.Max,
 			r.BytesPerNodeBlock.Mean/1000, r.BytesPerNodeBlock.Max/1000, r.BusiestNode)
+		printLine("  load\t%v", r.NodeLoad)
 	}
 }
 
@@ -84,10 +85,12 @@ func (r *Report) printDetails(printLine func(string, ...any)) {
 		printLine("  %s\t%s\t%v-%v s\t%s", map[bool]string{true: "ok", false: "FAILED"}[window.Passed], window.Check,
 			window.From, window.To, window.Summary)
 		if window.Check == scenario.CheckPace || window.Check == scenario.CheckLive {
-			printLine("\t\t\t%.0f offered/s; p99 of commit %.0f ms, of transfer %.0f ms; worst key %.2f%%; busiest %.0f kB",
+			printLine("\t\t\t%.0f offered/s; p99 of commit %.0f ms, of transfer %.0f, of acceptance %.0f; worst key %.2f%%",
 				window.OfferedPerSecond, window.CommitLatency.P99, window.TransactionLatency.P99,
-				100*window.WorstKeySignedShare, window.BytesPerNodeBlock.Max/1000)
+				window.AcceptanceLatency.P99, 100*window.WorstKeySignedShare)
+			printLine("\t\t\t%d refusals, %d unanswered", window.Transactions.Refused, window.Transactions.Unanswered)
 		}
+		printLine("\t\t\t%v", window.NodeLoad)
 	}
 	printSection("Triggers that timed out", len(r.TimedOutTriggers))
 	for _, event := range r.TimedOutTriggers {

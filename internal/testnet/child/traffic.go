@@ -3,6 +3,8 @@ package child
 import (
 	"context"
 	"net"
+	"sync"
+	"sync/atomic"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
@@ -13,6 +15,7 @@ import (
 type countingNetwork struct {
 	platform.Network
 	counters      *conditions.Process
+	peerCount     atomic.Int64
 	listenAddress string
 	// isSignerAddress holds resolved addresses, as a node dials them.
 	isSignerAddress map[string]bool
@@ -47,7 +50,7 @@ func (n *countingNetwork) Dial(ctx context.Context, address string) (net.Conn, e
 	if err != nil || n.isSignerAddress[address] {
 		return conn, err
 	}
-	return &countingConn{conn, n.counters}, nil
+	return n.newConn(conn), nil
 }
 
 func (n *countingNetwork) Listen(address string) (net.Listener, error) {
@@ -55,12 +58,12 @@ func (n *countingNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil || address != n.listenAddress {
 		return listener, err
 	}
-	return &countingListener{listener, n.counters}, nil
+	return &countingListener{listener, n}, nil
 }
 
 type countingListener struct {
 	net.Listener
-	counters *conditions.Process
+	network *countingNetwork
 }
 
 func (l *countingListener) Accept() (net.Conn, error) {
@@ -68,12 +71,26 @@ func (l *countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &countingConn{conn, l.counters}, nil
+	return l.network.newConn(conn), nil
 }
 
 type countingConn struct {
 	net.Conn
-	counters *conditions.Process
+	counters   *conditions.Process
+	countClose func()
+}
+
+func (n *countingNetwork) newConn(conn net.Conn) net.Conn {
+	n.addPeers(1)
+	return &countingConn{conn, n.counters, sync.OnceFunc(func() { n.addPeers(-1) })}
+}
+
+// addPeers overwrites the shared count, which may be that of an earlier run of the process.
+func (n *countingNetwork) addPeers(count int64) { n.counters.PeerCount.Store(n.peerCount.Add(count)) }
+
+func (c *countingConn) Close() error {
+	c.countClose()
+	return c.Conn.Close()
 }
 
 func (c *countingConn) Write(data []byte) (int, error) {

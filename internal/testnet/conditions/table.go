@@ -54,6 +54,8 @@ type Process struct {
 	Height atomic.Int64
 	// SentBytes and WriteCount total what a node wrote to its peers' sockets, over all of its runs.
 	SentBytes, WriteCount atomic.Int64
+	// PeerCount is the number of a node's open connections to its peers.
+	PeerCount atomic.Int64
 	// Uplink queues what the process sends. Each of its peers adds to Downlink.
 	Uplink, Downlink LinkQueue
 

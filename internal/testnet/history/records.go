@@ -221,12 +221,19 @@ type Usage struct {
 // GetMidpoint returns the time that decides to which windows the usage belongs.
 func (u Usage) GetMidpoint() Time { return u.From + (u.To-u.From)/2 }
 
-// Traffic is what one node wrote to its peers' sockets in the interval of the Usage whose midpoint is Time.
+// Traffic is what one node consumed, and wrote to its peers, in the interval of the Usage whose midpoint is Time.
 type Traffic struct {
 	Time         Time    `json:"time"`
 	Node         string  `json:"node"`
 	MessageCount float64 `json:"message_count"`
 	ByteCount    float64 `json:"byte_count"`
+	// Seconds is the length of the interval, and PeerCount the number of open peer connections at its end.
+	Seconds    float64 `json:"duration_s"`
+	CPUSeconds float64 `json:"cpu_s"`
+	PeerCount  int64   `json:"peer_count"`
+	// PacketCount and ReceivedBytes are those of supervisor.Usage.
+	PacketCount   float64 `json:"packet_count,omitempty"`
+	ReceivedBytes float64 `json:"received_bytes,omitempty"`
 }
 
 func (Run) GetType() string         { return "run" }

@@ -28,7 +28,8 @@ func listSampleTimes(definition *scenario.Scenario) []scenario.Seconds {
 
 // measureConsumption records what this machine's processes consume and send, until the scenario or ctx ends.
 func (r *run) measureConsumption(ctx context.Context) error {
-	r.takeTraffic(0)
+	nodeTotals := map[string]supervisor.Usage{}
+	r.takeTraffic(history.Usage{}, nodeTotals)
 	previous, previousHost, err := r.readUsage()
 	for _, offset := range listSampleTimes(r.network.Manifest.Scenario) {
 		instant := r.start.Add(offset.Duration())
@@ -47,7 +48,7 @@ func (r *run) measureConsumption(ctx context.Context) error {
 		if host.Total > previousHost.Total {
 			usage.HostCPUShare = (host.Busy - previousHost.Busy) / (host.Total - previousHost.Total)
 		}
-		r.network.Record(append(r.takeTraffic(usage.GetMidpoint()), usage)...)
+		r.network.Record(append(r.takeTraffic(usage, nodeTotals), usage)...)
 		r.recordMisbehavior()
 		previous, previousHost = total, host
 	}
@@ -74,13 +75,20 @@ func (r *run) readUsage() (history.Usage, supervisor.HostCPU, error) {
 	return total, host, err
 }
 
-// takeTraffic resets the counters of each node, and returns their values.
-func (r *run) takeTraffic(instant history.Time) (records []history.Record) {
+// takeTraffic returns each node's share of the interval of usage. It resets the node's counters, and replaces its
+// entry in totals.
+func (r *run) takeTraffic(usage history.Usage, totals map[string]supervisor.Usage) (records []history.Record) {
 	for _, member := range r.network.ListOriginalNodes() {
+		previous, total := totals[member.Name], member.Supervised.GetUsage()
+		totals[member.Name] = total
 		records = append(records, history.Traffic{
-			Node: member.Name, Time: instant,
-			MessageCount: float64(member.Conditions.WriteCount.Swap(0)),
-			ByteCount:    float64(member.Conditions.SentBytes.Swap(0)),
+			Node: member.Name, Time: usage.GetMidpoint(), Seconds: usage.To.Sub(usage.From).Seconds(),
+			MessageCount:  float64(member.Conditions.WriteCount.Swap(0)),
+			ByteCount:     float64(member.Conditions.SentBytes.Swap(0)),
+			CPUSeconds:    (total.CPU - previous.CPU).Seconds(),
+			PeerCount:     member.Conditions.PeerCount.Load(),
+			PacketCount:   float64(total.PacketCount - previous.PacketCount),
+			ReceivedBytes: float64(total.ReceivedBytes - previous.ReceivedBytes),
 		})
 	}
 	return records
