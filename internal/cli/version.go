@@ -17,9 +17,12 @@ func newVersionCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		target := runtime.GOOS + "/" + runtime.GOARCH
 		if *asJSON {
-			return printJSON(command, map[string]string{"version": version.Get(), "go": runtime.Version(), "platform": target})
+			return printJSON(command, map[string]string{
+				"version": version.Get(), "go": runtime.Version(), "platform": target, "build": version.GetBuild(),
+			})
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "haltsafe", version.Get(), runtime.Version(), target)
+		_, err := fmt.Fprintln(command.OutOrStdout(),
+			"haltsafe", version.Get(), runtime.Version(), target, "build", version.GetBuild())
 		return err
 	}
 	return command

@@ -30,7 +30,7 @@ func findRepository(t *testing.T) string {
 
 func checkInstalledBinary(t *testing.T, binary string) {
 	directory := t.TempDir()
-	require.Regexp(t, `^haltsafe v\d`, runCommand(t, directory, nil, binary, "version"))
+	require.Regexp(t, `^haltsafe \d+\.\d+\.\d+ .* build v\d`, runCommand(t, directory, nil, binary, "version"))
 	require.Contains(t, runCommand(t, directory, nil, binary, "completion", "bash"), "__start_haltsafe")
 	output := runCommand(t, directory, nil, binary, "localnet", "up", "--validators", "4", "--dir", "network", "--rpc",
 		"127.0.0.1:0", "--duration", "15s")
