@@ -53,3 +53,20 @@ func TestUpgradedReplicaSignsNothingWithSecondRelease(t *testing.T) {
 	n.startCluster("main")
 	n.waitForPrecommit("the key signs after the upgrade step")
 }
+
+// A replica of 0.2.0 takes an election vote for another signer's precommit, and would stop the key on its peers.
+func TestReplicaOfSecondReleaseCannotStopUpgradedKey(t *testing.T) {
+	n, _ := startStockNetwork(t, secondRelease)
+	n.attachNode("main", "b", 0) // This gives replica b an RPC.
+	n.waitForPrecommit("the key signs with both attachments")
+	n.killReplicas("main", "a", "w")
+	installUpgrade(t, n.Shell)
+	n.startReplicas("main", "a", "w")
+	n.requireRefusal()
+
+	n.waitForPrecommit("the key casts an election vote")
+	n.waitForPrecommit("the key votes again after replica b could read that vote")
+	status, _ := n.Try("haltsafe signer status --json --home main/admin") // This fails until the key has a lease.
+	require.Contains(t, status, upgradeStep)
+	require.NotContains(t, status, "another signer")
+}
