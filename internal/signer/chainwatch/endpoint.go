@@ -11,6 +11,9 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// referencePollInterval suits a public server.
 	referencePollInterval = 2 * time.Second
+	// maxPollAge is how long the height that a server has named counts as its latest. It exceeds the time between the
+	// answers of the slowest usable server, and is below haltTimeout, so that a slow poll never looks like a halt.
+	maxPollAge = rpcTimeout + 2*pollInterval
 )
 
 // Source is one RPC server of a chain.
@@ -42,6 +45,13 @@ type pollResult struct {
 	// isBehind means that the node is syncing, or lacks a verified block.
 	isBehind bool
 	err      error
+	// nodeHeight is the latest block that the server has named, at statusTime. Verifying it can take much longer.
+	nodeHeight int64
+	statusTime time.Time
+}
+
+func (r pollResult) isFresh(now time.Time) bool {
+	return r.observation != nil && now.Sub(r.statusTime) <= maxPollAge
 }
 
 func newEndpoint(source Source, chainID string) (*endpoint, error) {
@@ -63,7 +73,7 @@ func (e *endpoint) run(ctx context.Context, watcher *Watcher) {
 	}
 	for ctx.Err() == nil {
 		if trusted, ended := watcher.beginPoll(e); ended != nil {
-			verified, result := e.pollChain(ctx, watcher.verifier, trusted)
+			verified, result := e.pollChain(ctx, watcher, trusted)
 			if result.err != nil {
 				e.genesis = nil
 			}
@@ -82,16 +92,20 @@ func (e *endpoint) run(ctx context.Context, watcher *Watcher) {
 
 // pollChain returns the highest verified tip also with an error. A server that is behind trusted does not lower the
 // observation.
-func (e *endpoint) pollChain(ctx context.Context, verifier *verifier, trusted *tip) (*tip, pollResult) {
+func (e *endpoint) pollChain(ctx context.Context, watcher *Watcher, trusted *tip) (*tip, pollResult) {
 	status, err := e.rpc.getStatus(ctx)
 	if err != nil {
 		return trusted, pollResult{err: err}
 	}
-	verified, observation, err := e.observeChain(ctx, verifier, trusted, status)
+	statusTime := watcher.config.Now()
+	verified, observation, err := e.observeChain(ctx, watcher.verifier, trusted, status)
 	if observation != nil {
 		observation.IsSyncing = status.IsCatchingUp
 	}
-	return verified, pollResult{observation, status.IsCatchingUp || status.LatestHeight < verified.getHeight(), err}
+	return verified, pollResult{
+		observation: observation, isBehind: status.IsCatchingUp || status.LatestHeight < verified.getHeight(), err: err,
+		nodeHeight: status.LatestHeight, statusTime: statusTime,
+	}
 }
 
 func (e *endpoint) observeChain(

@@ -152,6 +152,24 @@ func (w *Watcher) GetProblem(address string) string {
 	return ""
 }
 
+// NodeProgress is what a node's RPC server has recently said about the node.
+type NodeProgress struct {
+	// Height is that of its latest block, or zero.
+	Height    int64
+	IsSyncing bool
+}
+
+// GetNodeProgress returns nil unless the last poll of address has succeeded, and is recent.
+func (w *Watcher) GetNodeProgress(address string) *NodeProgress {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	polled := w.findEndpoint(address)
+	if polled == nil || !polled.result.isFresh(w.config.Now()) {
+		return nil
+	}
+	return &NodeProgress{Height: polled.result.nodeHeight, IsSyncing: polled.result.observation.IsSyncing}
+}
+
 // FindMissingVote returns a step of the halted height that the node at address has passed without the key's vote, or
 // the zero position. Only an inspection that began after since counts.
 func (w *Watcher) FindMissingVote(address string, key chain.PublicKey, since time.Time) chain.Position {
@@ -247,9 +265,21 @@ func (w *Watcher) publishObservation(observation *lease.Observation) (awaitsHalt
 		observation.Polka, observation.EarlierPrecommits = w.polka, maps.Clone(w.earlierPrecommits)
 		observation.IsHalted = time.Since(w.advanceTime) >= haltTimeout
 		observation.AreNodesBehind = observation.IsHalted && w.areNodesBehind()
+		observation.IsStale = !w.isConfirmed(observation.Height)
 	}
 	w.published = observation
 	return w.config.Observer.ObserveChain(w.config.ChainID, observation)
+}
+
+// isConfirmed reports whether a caught-up node has recently named height as its latest block.
+func (w *Watcher) isConfirmed(height int64) bool {
+	for _, polled := range w.endpoints {
+		result := polled.result
+		if result.isFresh(w.config.Now()) && !result.isBehind && result.observation.Height == height {
+			return true
+		}
+	}
+	return false
 }
 
 // areNodesBehind considers the attached nodes whose RPCs respond, and is false without any.

@@ -2,6 +2,7 @@
 package control
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -70,6 +71,9 @@ type ReplicaStatus struct {
 	// SyncLatency and SignLatency describe recent log writes, and recent requests from arrival to signature.
 	SyncLatency Latency `json:"sync_latency"`
 	SignLatency Latency `json:"sign_latency"`
+	// WriteError is that of the last write to the registry or the journal, if it has failed. A failed write to the log
+	// ends the process.
+	WriteError string `json:"write_error,omitempty"`
 	// PendingWrite is the age of the log write in progress.
 	PendingWrite time.Duration                  `json:"pending_write_ns,omitempty"`
 	Peers        []Link                         `json:"peers,omitempty"`
@@ -78,6 +82,17 @@ type ReplicaStatus struct {
 	Activity     map[protocol.KeyID]KeyActivity `json:"activity,omitempty"`
 	// PeerStates are indexed by replica.
 	PeerStates [protocol.MaxReplicas]PeerState `json:"peer_states,omitzero"`
+}
+
+// CheckDisk fails while the replica's writes stall or fail. The error's subject is the replica.
+func (s *ReplicaStatus) CheckDisk() error {
+	switch {
+	case s.PendingWrite > StalledWriteThreshold:
+		return fmt.Errorf("has been waiting %v for its disk", s.PendingWrite.Round(time.Millisecond))
+	case s.WriteError != "":
+		return fmt.Errorf("cannot write to its disk: %s", s.WriteError)
+	}
+	return nil
 }
 
 // PeerState is what one replica knows about another.

@@ -27,6 +27,8 @@ type Observation struct {
 	// IsHalted means that Height has not changed for some time. AreNodesBehind adds that none of the replica's nodes
 	// takes part in the next height.
 	IsHalted, AreNodesBehind bool
+	// IsStale means that no caught-up node has recently named Height as its latest block. It affects only the status.
+	IsStale bool
 	// Time is the replica's wall clock, in Unix nanoseconds. It can only stop a key, never let it sign.
 	Time int64
 }
@@ -85,9 +87,10 @@ type View struct {
 	LeaseHeight int64 `json:"lease_height,omitempty"`
 	// IsBlocked means that the chain cannot commit without keys of this cluster that have no lease.
 	IsBlocked bool `json:"blocked,omitempty"`
-	// These two are those of the Observation.
+	// These three are those of the Observation.
 	IsHalted       bool `json:"halted,omitempty"`
 	AreNodesBehind bool `json:"nodes_behind,omitempty"`
+	IsStale        bool `json:"stale,omitempty"`
 }
 
 // GetStatedHeight returns Height as an RPC's status and an operator state it: zero before the first block.
@@ -118,7 +121,7 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	h.view = View{
 		IsKnown: true, Height: observation.Height, HasBlocks: observation.HasBlocks,
 		IsValidator: observation.Powers[key] > 0 || observation.TotalPower == 0,
-		IsHalted:    observation.IsHalted, AreNodesBehind: observation.AreNodesBehind,
+		IsHalted:    observation.IsHalted, AreNodesBehind: observation.AreNodesBehind, IsStale: observation.IsStale,
 	}
 	h.polka = observation.Polka
 	for _, commit := range observation.Commits {

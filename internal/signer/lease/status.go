@@ -43,6 +43,7 @@ func (h *Holder) GetStatus() Status {
 		FirstLeaseEnd: h.terms.FirstLeaseEnd, IsEpochDurable: h.isEpochDurable(),
 		HasEarlierRelease: h.countReplicas(func(message Message) bool { return !message.KnowsElections }) > 0,
 	}
+	status.View.IsStale = h.isStale(status.View)
 	height := status.View.Height + 1
 	if !status.View.IsKnown {
 		height = max(h.replica.Log.HighWaterMark.Height+1, h.terms.Held.First)
@@ -55,6 +56,22 @@ func (h *Holder) GetStatus() Status {
 		status.Log = h.replica.Log
 	}
 	return status
+}
+
+// isStale reports whether the chain may be above view: no replica has confirmed its height recently, or the key has
+// signed beyond the halt that it shows.
+func (h *Holder) isStale(view View) bool {
+	confirmsHeight := func(message Message) bool {
+		return message.View.IsKnown && !message.View.IsStale && message.View.Height == view.Height
+	}
+	isOvertaken := view.IsHalted && h.replica.Log.HighWaterMark.Height > view.Height+1
+	return view.IsKnown && (h.countReplicas(confirmsHeight) == 0 || isOvertaken)
+}
+
+// StaleViewFence replaces every fence whose remedy would rest on a stale View.
+var StaleViewFence = Fence{
+	Missing: "a lease, and the view of the chain is stale",
+	Remedy:  "Let the node catch up, or attach a faster RPC server with `haltsafe signer attach --rpc URL`",
 }
 
 // Fence says what a key lacks, what supplies it, and the arguments of the haltsafe command that does so, if any.
@@ -109,6 +126,8 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 		}
 	case !status.View.IsValidator:
 		return nil
+	case status.View.IsStale:
+		return new(StaleViewFence)
 	case status.View.IsBlocked:
 		return &Fence{
 			Missing: "a lease, and the chain is waiting for this cluster's keys",

@@ -54,7 +54,9 @@ type AttachmentStatus struct {
 	Attachment
 	// Connected reports that the node is sending requests to this replica.
 	Connected bool `json:"connected"`
-	// Problem is the current connection or RPC error, if any.
+	// NodeState compares the node's height with the chain's. It is unknown without a recent answer of its RPC server.
+	NodeState protocol.NodeState `json:"node_state,omitempty"`
+	// Problem is the current fault of the connection, the RPC server or the node, if any.
 	Problem string `json:"problem,omitempty"`
 	Remedy  string `json:"remedy,omitempty"`
 	// NeedsRestart means that the key could now sign a vote that the chain may be waiting for, but that the node

@@ -24,6 +24,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/dial"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 const (
@@ -77,7 +78,15 @@ func (l *link) getStatus() AttachmentStatus {
 	watcher := l.requester.watcher
 	rpcProblem := cmp.Or(watcher.GetProblem(status.RPCAddress), watcher.GetProblem(status.ReferenceRPCAddress))
 	redeliveryHeight := l.redeliveryHeight.Load()
-	hasLostVote := status.Connected && l.requester.hasLostVote()
+	var view lease.View
+	if key := l.config.Backend.GetKeyStatus(status.Key.ID()); key != nil {
+		view = key.Lease.View
+	}
+	progress := watcher.GetNodeProgress(status.RPCAddress)
+	status.NodeState = getNodeState(progress, view)
+	hasLostVote := status.Connected && !view.IsStale && l.requester.hasLostVote()
+	// A node that is behind a live chain also stays at one height.
+	mayBeHalted := view.IsHalted || status.NodeState == protocol.NodeCurrent
 	switch {
 	case status.Problem != "":
 		status.Remedy = "Check that the node runs, and listens on that priv_validator_laddr."
@@ -102,12 +111,31 @@ func (l *link) getStatus() AttachmentStatus {
 		status.Remedy = "Connect the node to a peer that has that block, or restart the node that has precommitted it. " +
 			"If no node has the block, confirm that none has committed it, and move the key to a key file with " +
 			"`haltsafe key export`."
-	case watcher.IsVoteOverdue(status.Key.PublicKey):
+	case mayBeHalted && watcher.IsVoteOverdue(status.Key.PublicKey):
 		status.IsVoteOverdue = true
 		status.Problem = "the chain is halted without a vote of the key"
 		status.Remedy = "Unless the key is fenced, wait until the node has caught up and asks for it."
+	case status.NodeState == protocol.NodeBehind:
+		status.Problem = fmt.Sprintf("it is behind: its latest block is %d, and the chain has at least %d",
+			progress.Height, view.GetStatedHeight())
+		status.Remedy = "Check its peers, and let it catch up. Until then it cannot vote."
+	case progress == nil && status.RPCAddress != "" && view.IsKnown:
+		status.Problem = "its RPC server is slow, so its height is unknown"
+		status.Remedy = "Check the load of that server, and the route to it."
 	}
 	return status
+}
+
+func getNodeState(progress *chainwatch.NodeProgress, view lease.View) protocol.NodeState {
+	switch {
+	case progress == nil:
+		return protocol.NodeUnknown
+	case progress.IsSyncing || progress.Height+protocol.MaxNodeLag < view.GetStatedHeight():
+		return protocol.NodeBehind
+	case !view.IsKnown || view.IsStale:
+		return protocol.NodeUnknown
+	}
+	return protocol.NodeCurrent
 }
 
 // setStatus logs only changes, because a stopped node is dialed five times a second.

@@ -18,7 +18,24 @@ func (h SignedHeights) AddStatuses(statuses []*KeyStatus) {
 // AwaitsStake reports whether the key is known never to have signed, and is no validator at ProvenHeight. Without an
 // intact record, signedHeights must show that its node is current: a staked key whose node is behind looks the same.
 func (s *KeyStatus) AwaitsStake(signedHeights SignedHeights) bool {
-	signedHeight := signedHeights[s.Key.ChainID]
 	return s.TotalPower > 0 && s.Power == 0 && s.Claims.Latest == nil && s.HighWaterMark.Height == 0 &&
-		(s.State >= StateIntact || signedHeight > 0 && s.ProvenHeight+maxStakeLag >= signedHeight)
+		(s.State >= StateIntact || s.hasCurrentValidators(signedHeights))
+}
+
+// IsInactive reports whether the key has signed, but has neither a node nor power at a height that signedHeights shows
+// to be current. That is the state of the old key after a rotation. A jailed key without a node looks the same.
+func (s *KeyStatus) IsInactive(signedHeights SignedHeights) bool {
+	return s.TotalPower > 0 && s.Power == 0 && s.NodeCount == 0 && s.HighWaterMark.Height > 0 &&
+		s.hasCurrentValidators(signedHeights)
+}
+
+// IsInService reports whether the key is expected to sign here, so that its fence is a fault.
+func (s *KeyStatus) IsInService(signedHeights SignedHeights) bool {
+	isUnused := !s.Key.Stock && s.NodeCount == 0 && s.HighWaterMark.Height == 0 && s.State >= StateIntact
+	return !isUnused && !s.HasMoved() && !s.AwaitsStake(signedHeights) && !s.IsInactive(signedHeights)
+}
+
+func (s *KeyStatus) hasCurrentValidators(signedHeights SignedHeights) bool {
+	signedHeight := signedHeights[s.Key.ChainID]
+	return signedHeight > 0 && s.ProvenHeight+maxStakeLag >= signedHeight
 }

@@ -52,6 +52,20 @@ type MissedBlocks struct {
 	Reason      string `json:"reason"`
 }
 
+// NodeState says whether a node could cast a key's next vote.
+type NodeState string
+
+// The states of a node. Release 0.3.0 reports none, which reads as NodeUnknown.
+const (
+	NodeUnknown NodeState = ""
+	NodeCurrent NodeState = "current"
+	// NodeBehind means that the node is syncing, or trails the chain by more than MaxNodeLag heights.
+	NodeBehind NodeState = "behind"
+)
+
+// MaxNodeLag allows for heights that are read at different times.
+const MaxNodeLag = 5
+
 // KeyStatus is one replica's state of one key.
 type KeyStatus struct {
 	Key     Key             `json:"key"`
@@ -90,6 +104,8 @@ type KeyStatus struct {
 	FirstClaim *FirstClaim `json:"first_claim,omitempty"`
 	StockStatus
 	NodeCount int `json:"node_count"`
+	// NodeState is that of the most advanced Haltsafe node that is connected to this replica. Nodes do not get it.
+	NodeState NodeState `json:"node_state,omitempty"`
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`
@@ -129,10 +145,10 @@ type KeyStatus struct {
 }
 
 // ShowsHalt reports whether operators are told of a halt. Halted, which serves halt proofs, begins before the nodes
-// report one, and ends when any of them restarts.
+// report one, and ends when any of them restarts. A stale view of a stock chain shows no halt.
 func (s *KeyStatus) ShowsHalt() bool {
 	if s.NodeReportsHalt == nil {
-		return s.Halted
+		return s.Halted && !s.Lease.View.IsStale
 	}
 	return *s.NodeReportsHalt
 }
@@ -140,6 +156,27 @@ func (s *KeyStatus) ShowsHalt() bool {
 // HasClaimsAt is false if Claims are known only below height, as after a restart beside a node that lags.
 func (s *KeyStatus) HasClaimsAt(height int64) bool {
 	return max(s.ProvenHeight, s.Claims.EffectiveHeight) >= height
+}
+
+// ReplaceStaleCustodyFence replaces a fence that rests on another cluster's claim from below markHeight. The key has
+// signed since, so a later claim may name this cluster, and a recovery would be the wrong remedy.
+func (s *KeyStatus) ReplaceStaleCustodyFence(markHeight int64) {
+	hasOtherCause := s.Retired || s.TakeOver
+	if s.Fence != nil && s.Fence.Command == "" && !hasOtherCause && s.hasForeignClaim() && !s.HasClaimsAt(markHeight) {
+		s.Fence = &Fence{
+			Missing: "the current custody claim: the known one is stale, from below the key's mark",
+			Remedy:  "connect a caught-up node of this key",
+		}
+	}
+}
+
+func (s *KeyStatus) hasForeignClaim() bool {
+	return s.Claims.Latest != nil && s.Claims.Latest.ClusterID != s.Replica.ClusterID
+}
+
+// HasMoved reports whether the key has been retired here, or a claim that is not stale names another cluster.
+func (s *KeyStatus) HasMoved() bool {
+	return s.Retired || s.hasForeignClaim() && s.HasClaimsAt(s.HighWaterMark.Height)
 }
 
 // GetGroup returns the group of the claim with sequence. An unknown claim gives a fenced group with StateNone.

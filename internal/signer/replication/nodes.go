@@ -35,6 +35,8 @@ type attachment struct {
 	// isNode is false for a client that follows no chain, such as a probe.
 	isNode, isStandby bool
 	report            *protocol.Report
+	// height is that of the node's last request or report.
+	height int64
 }
 
 // HandleNodeFrame is VerifyNodeFrame followed by HandleVerifiedFrame.
@@ -66,6 +68,7 @@ func (r *Replica) HandleVerifiedFrame(now time.Duration, connection ConnectionID
 			protocol.ReplicaControl{Error: verified.err.Error(), TrustedHeight: verified.trustedHeight})
 	}
 	for index := range frame.Requests {
+		node.height = frame.Requests[index].Height
 		r.handleRequest(node, &frame.Requests[index])
 	}
 }
@@ -214,7 +217,7 @@ func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) e
 		return nil
 	}
 	if report := control.Report; report != nil {
-		node.report, key.reportTime = report, r.now
+		node.report, node.height, key.reportTime = report, report.Height, r.now
 		if report.Halted && !report.MayBeSlow && !report.MayBeIsolated {
 			key.haltHeight = report.Height
 		}

@@ -44,7 +44,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 		return nil
 	}
 	status := r.buildKeyStatus(key)
-	status.Missed = slices.Clone(key.missed)
+	status.Missed, status.NodeState = slices.Clone(key.missed), key.getNodeState()
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
 	status.HasFinalMark, status.FormerGenesisHashes = key.HasFinalMark(false), r.listFormerGenesisHashes(key)
 	status.HasUnknownForeignHeight = key.HasUnknownForeignHeight()
@@ -88,6 +88,7 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		status.Groups = append(status.Groups, key.DescribeGroup(group))
 	}
 	key.policy.fillStatus(key, status)
+	status.ReplaceStaleCustodyFence(status.HighWaterMark.Height)
 	return status
 }
 
@@ -107,6 +108,28 @@ func (k *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 		return k.relayedReport, k.relayedReport != nil && k.relayedReport.Halted
 	}
 	return highest, isHalted
+}
+
+// getNodeState returns the state of the most advanced Haltsafe node. A silent one may be sending its requests to
+// another replica, so only one that reports a halt at an old height is known to be behind.
+func (k *keyState) getNodeState() protocol.NodeState {
+	minHeight := max(k.getHeight(), k.chain.GetProvenHeight()) - protocol.MaxNodeLag
+	var hasHaltedNode, hasSilentNode bool
+	for _, node := range k.nodes {
+		switch {
+		case !node.isNode:
+		case node.height >= max(minHeight, 1):
+			return protocol.NodeCurrent
+		case node.report != nil && node.report.Halted:
+			hasHaltedNode = true
+		default:
+			hasSilentNode = true
+		}
+	}
+	if hasHaltedNode && !hasSilentNode {
+		return protocol.NodeBehind
+	}
+	return protocol.NodeUnknown
 }
 
 // haltDetectionDelay bounds the time for which a node that has restarted in a halt reports none.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
@@ -109,6 +110,10 @@ func (s *server) mergeUpdate(update home.Update) error {
 	stopTimer := s.registryWrite.start(time.Duration(len(update.Seeds)) * keyWriteTimeout)
 	changed, err := s.home.Merge(update)
 	stopTimer()
+	// An invalid update is no fault of the disk, and one without a change writes nothing.
+	if _, isDiskError := errors.AsType[syscall.Errno](err); isDiskError || changed && err == nil {
+		s.registryResult.store(err)
+	}
 	if !changed {
 		return err
 	}

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
@@ -11,12 +14,26 @@ import (
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
+// writeResult holds the error of one writer's last write.
+type writeResult struct{ err atomic.Pointer[error] }
+
+func (r *writeResult) store(err error) { r.err.Store(&err) }
+
+// getError returns an empty string unless the last write has failed.
+func (r *writeResult) getError() string {
+	if err := r.err.Load(); err != nil && *err != nil {
+		return fmt.Sprintf("%.300v", *err)
+	}
+	return ""
+}
+
 // getStatus takes keys as control.Request.StatusKeys defines them.
 func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 	status := &control.ReplicaStatus{
 		Version: version.Get(), Uptime: time.Since(s.started), Serial: s.home.GetCredential().Subject.Serial,
 		RestoreEvidence: s.restoreEvidence, PendingWrite: s.log.getPendingWrite(),
 		TLSKey:      s.home.GetCredential().Subject.TLSKey,
+		WriteError:  cmp.Or(s.registryResult.getError(), s.journalResult.getError()),
 		Location:    s.location,
 		Attachments: s.privval.GetStatus(),
 		SyncLatency: s.metrics.syncLatency.summarize(), SignLatency: s.metrics.signLatency.summarize(),
