@@ -56,6 +56,9 @@ func (m *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Resu
 	if err := m.checkLinks(); err != nil {
 		return slices.Repeat([]Result{{Err: err}}, len(transactions))
 	}
+	if err := m.checkLog(); err != nil {
+		return slices.Repeat([]Result{{Err: err}}, len(transactions))
+	}
 	if m.hasOwnOrphans.Load() && m.adoptOrphans(ctx) {
 		err := fmt.Errorf("%w: those accepted earlier wait until the node has caught up", ErrBusy)
 		return slices.Repeat([]Result{{Err: err}}, len(transactions))
@@ -97,7 +100,7 @@ func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from so
 	results := make([]Result, len(transactions))
 	if m.checker == nil {
 		for index, transaction := range transactions {
-			results[index] = m.admitWithCheckTx(ctx, transaction, from, height)
+			results[index] = m.admitWithCheckTx(ctx, uncheckedTransaction{transaction, height}, from, height)
 		}
 		return results
 	}
@@ -211,9 +214,22 @@ func (m *Mempool) startForwarding(accepted *entry, from source) {
 	accepted.addedHeight = m.height
 	m.markLocal(accepted, from == sourceBackup)
 	m.recentDrops.Remove(accepted.hash)
-	m.linkPredecessor(accepted)
-	m.acceptsProbe = false
+	accepted.logKey = m.log.Add(accepted.transaction, m.height)
+	if m.checker == nil {
+		accepted.streamSequence = m.origin.Append(accepted.transaction)
+	}
+	m.acceptsProbe, m.acceptedHeight = false, m.height
 	if !m.detectStall() && !m.isChainFull() {
 		m.queueForForwarding(accepted)
 	}
+}
+
+func (m *Mempool) removeEntry(removed *entry) {
+	if removed.isLocal {
+		m.log.Remove(removed.logKey)
+		if m.checker == nil {
+			m.origin.Remove(removed.streamSequence)
+		}
+	}
+	m.deleteEntry(removed)
 }

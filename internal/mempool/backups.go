@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const (
@@ -29,12 +30,8 @@ type backup struct {
 	checkedHeight int64
 	// retryHeight is not zero once the pool has refused this orphan.
 	retryHeight int64
-	// predecessor is what a peer with a plain application has stated, or zero.
-	predecessor shortHash
-	// isOwn is set if this node has accepted the transaction from a client.
-	isOwn bool
-	// tail is shared by the orphans of one peer. The file omits it, so orderOrphans derives it from predecessor.
-	tail *chainTail
+	// logKey is set for an orphan.
+	logKey streamlog.Key
 }
 
 // originBackups holds the backups of one peer in order of arrival, including removed ones.
@@ -53,12 +50,14 @@ type backupStore struct {
 	// refusedBytes is the part of bytes that has a retryHeight.
 	bytes, refusedBytes int
 	lastSequence        uint64
+	// log gets each orphan, since it may be the last copy.
+	log *streamlog.Log
 }
 
 var orphanOrigin p2p.ID
 
-func newBackupStore() backupStore {
-	return backupStore{byTransaction: map[string][]*backup{}, origins: map[p2p.ID]*originBackups{}}
+func newBackupStore(log *streamlog.Log) backupStore {
+	return backupStore{byTransaction: map[string][]*backup{}, origins: map[p2p.ID]*originBackups{}, log: log}
 }
 
 func getBackupBytes(transaction []byte) int { return len(transaction) + backupOverheadBytes }
@@ -121,6 +120,9 @@ func (s *backupStore) insertBackup(from p2p.ID, added backup) *backup {
 		held.checkedHeight = max(held.checkedHeight, added.checkedHeight)
 		return held
 	}
+	if from == orphanOrigin && added.logKey == 0 {
+		added.logKey = s.log.Add(added.transaction, added.checkedHeight)
+	}
 	key := newMapKey(added.transaction)
 	s.byTransaction[key] = append(s.byTransaction[key], &added)
 	added.origin.backups = append(added.origin.backups, &added)
@@ -140,6 +142,9 @@ func (s *backupStore) chargeBytes(charged *backup, sign int) {
 func (s *backupStore) removeBackup(removed *backup) {
 	if removed.transaction == nil {
 		return
+	}
+	if removed.logKey != 0 {
+		s.log.Remove(removed.logKey)
 	}
 	s.chargeBytes(removed, -1)
 	key := newMapKey(removed.transaction)
@@ -167,7 +172,6 @@ func (m *Mempool) removeReleased(from p2p.ID, transactions [][]byte) {
 	for _, transaction := range transactions {
 		if held := m.backups.findBackup(m.backups.origins[from], transaction); held != nil {
 			m.backups.removeBackup(held)
-			m.markFinal(transaction)
 		}
 	}
 }
@@ -189,18 +193,33 @@ func (m *Mempool) expireBackups(missedBlocks int64) {
 	}
 }
 
-// markOrphaned moves the backups of a disconnected peer to orphanOrigin.
-func (m *Mempool) markOrphaned(from p2p.ID) {
+// makeOrphan moves held to the end of the orphans, unless it is removed or another orphan has its transaction.
+func (s *backupStore) makeOrphan(held *backup) {
+	if moved := *held; moved.transaction != nil {
+		s.removeBackup(held)
+		moved.logKey = 0
+		s.insertBackup(orphanOrigin, moved)
+	}
+}
+
+// markOrphaned moves the backups of disconnected peers to orphanOrigin, and starts to save them. A takeover can wait
+// for the end of an outage, and a crash of this node meanwhile would lose the last copy.
+func (m *Mempool) markOrphaned(peers ...p2p.ID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	tail := &chainTail{}
-	for _, held := range m.backups.getOrigin(from).backups {
-		if held.transaction != nil {
-			held.tail = tail
-			m.backups.insertBackup(orphanOrigin, *held)
-			m.requestSave()
-			m.backups.removeBackup(held)
-		}
+	var backups []*backup
+	for _, peer := range peers {
+		backups = append(backups, m.backups.getOrigin(peer).backups...)
+		delete(m.backups.origins, peer)
 	}
-	delete(m.backups.origins, from)
+	if m.checker != nil {
+		// Of two records of the log that conflict, the later one enters the pool.
+		slices.SortFunc(backups, func(first, second *backup) int { return cmp.Compare(first.sequence, second.sequence) })
+	}
+	for _, held := range backups {
+		m.backups.makeOrphan(held)
+	}
+	if len(backups) > 0 {
+		m.log.StartCommit()
+	}
 }

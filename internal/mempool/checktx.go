@@ -96,9 +96,6 @@ func (m *Mempool) applyRecheck(checked *entry, result Result) {
 	defer m.mutex.Unlock()
 	checked.needsRecheck = false
 	closeAndClear(&m.firstRecheckDone)
-	if !result.Response.IsOK() {
-		m.releaseSuccessors(checked.transaction, true)
-	}
 	switch {
 	case result.Response.IsOK() || checked.isRemoved:
 	case checked.isLocal && checked.mayLackPredecessor:
@@ -129,7 +126,10 @@ func waitForClose(done <-chan struct{}, timeout time.Duration) {
 }
 
 // admitWithCheckTx applies the pool's limits first, because CheckTx advances the application's check state.
-func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from source, height int64) Result {
+func (m *Mempool) admitWithCheckTx(
+	ctx context.Context, unchecked uncheckedTransaction, from source, height int64,
+) Result {
+	transaction := unchecked.transaction
 	if from == sourceClient && ctx.Err() == nil {
 		if err := m.searchStoredBlocks(transaction, m.options.ReplayCheckHeight); err != nil {
 			return Result{Err: err}
@@ -139,15 +139,13 @@ func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from
 		return Result{Err: err}
 	}
 	defer m.checkMutex.Unlock()
-	added := &entry{transaction: transaction}
+	added := &entry{transaction: transaction, addedHeight: unchecked.rootHeight}
 	if err := m.precheckWithoutNonce(added, from, height); err != nil {
 		return Result{Err: err}
 	}
 	result := m.callCheckTx(ctx, transaction, abcitypes.CheckTxType_New)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	// A transaction that this application refuses must not block its successors.
-	m.releaseSuccessors(transaction, result.Err == nil && !result.Response.IsOK())
 	if !result.IsPending() {
 		return result
 	}
@@ -160,6 +158,9 @@ func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from
 		return Result{Err: fmt.Errorf("%w: gas_wanted is %d, max_gas is %d", ErrTooLarge, added.gas, m.maxBlockGas)}
 	}
 	m.insertEntry(added, from)
+	if from == sourcePeer {
+		added.addedHeight = unchecked.rootHeight
+	}
 	return result
 }
 
@@ -169,12 +170,14 @@ func (m *Mempool) precheckWithoutNonce(added *entry, from source, height int64) 
 	if err := m.checkReplay(added.transaction, height); err != nil {
 		return err
 	}
+	if from == sourcePeer && m.hasExpired(added.addedHeight) {
+		return errExpired
+	}
+	if from == sourcePeer && m.renewEntry(uncheckedTransaction{added.transaction, added.addedHeight}) {
+		return ErrDuplicate
+	}
 	if err := m.precheckTransaction(added.transaction, from); err != nil {
 		return err
-	}
-	if from == sourcePeer && m.lacksPredecessor(added.transaction) {
-		m.deferTransaction(added.transaction)
-		return ErrBusy
 	}
 	return m.reserveSpace(added, from)
 }

@@ -39,7 +39,8 @@ func countResent(t *testing.T, fee, emptyBlockCount int) int {
 		state.Params.BlockIntervalMs = time.Hour.Milliseconds()
 		mempool.ObserveProposal(chain.Address{}, block)
 		mempool.Update(state, block)
-		resent, _ = mempool.takeQueued()
+		excerpts, _ := mempool.takeQueued()
+		resent = joinTransactions(excerpts)
 	}
 	return len(resent)
 }
@@ -60,7 +61,7 @@ func TestResendLeavesNoNonceGap(t *testing.T) {
 	mempool.findEntry(backlog[1]).forwardedHeight = 1
 	mempool.Update(newState(2), nil)
 	resent, _ := mempool.takeQueued()
-	require.Equal(t, backlog, resent)
+	require.Equal(t, backlog, joinTransactions(resent))
 }
 
 func TestResendRenewsTheCopyOfAProposer(t *testing.T) {

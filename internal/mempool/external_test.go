@@ -3,8 +3,6 @@ package mempool
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -50,15 +48,6 @@ func TestRefusedOrphansAreRetriedOldestFirst(t *testing.T) {
 	application.commitBlock(holder, 101, 1)
 	holder.adoptOrphans(t.Context())
 	require.Equal(t, toBytes("1", "2"), holder.List(10))
-}
-
-func TestDamagedRecordHidesNoLaterOne(t *testing.T) {
-	options := newOptions(&plainApplication{})
-	options.Path = filepath.Join(t.TempDir(), "mempool")
-	content := appendRecords(nil, 0, toBytes("damaged"))
-	content[len(content)-1] ^= 1
-	require.NoError(t, os.WriteFile(options.Path, appendRecords(content, 0, toBytes("intact")), 0o600))
-	waitForReap(t, startMempool(t, options), "intact")
 }
 
 func TestDropReleasesEveryBackupAtAFormerHolder(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 const (
@@ -45,9 +46,9 @@ type route struct {
 
 // relayQueue holds the transactions that wait to be sent on one route.
 type relayQueue struct {
-	transactions [][]byte
-	costBytes    int
-	dueTime      time.Time
+	excerpts  []stream.Excerpt
+	costBytes int
+	dueTime   time.Time
 }
 
 type forwarding struct {
@@ -152,20 +153,18 @@ func (m *Mempool) SetRound(round int32) {
 }
 
 // takeQueued returns the local transactions in order of arrival, on which a plain application may depend.
-func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
+func (m *Mempool) takeQueued() (local []stream.Excerpt, outgoing map[route][]stream.Excerpt) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	slices.SortFunc(m.queued, compareArrival)
 	for _, queued := range m.queued {
 		queued.isQueued = false
 		queued.forwardedHeight = m.height
-		if !queued.isRemoved {
-			local = append(local, queued.transaction)
-		}
 	}
+	local = m.listExcerpts(slices.DeleteFunc(m.queued, func(queued *entry) bool { return queued.isRemoved }))
 	m.queued = nil
 	m.flushTime = time.Time{}
-	outgoing = map[route][][]byte{}
+	outgoing = map[route][]stream.Excerpt{}
 	// A queue that is nearly due is not worth another wake-up.
 	horizon := time.Now().Add(flushDelay / 2)
 	for target, queue := range m.outgoing {
@@ -173,7 +172,7 @@ func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
 			m.scheduleFlush(queue.dueTime)
 			continue
 		}
-		outgoing[target] = queue.transactions
+		outgoing[target] = queue.excerpts
 		m.outgoingBytes -= queue.costBytes
 		delete(m.outgoing, target)
 	}
@@ -184,14 +183,14 @@ func (m *Mempool) flushBatches() {
 	nextHeight := m.getHeight() + 1
 	local, outgoing := m.takeQueued()
 	proposers := m.options.GetUpcomingProposers(targetProposerCount)
-	for proposer, transactions := range m.assignTransit(m.options.GetUpcomingProposers(1), proposers) {
-		m.sendToProposers(transactions, nextHeight, proposer)
+	for proposer, excerpts := range m.assignTransit(m.options.GetUpcomingProposers(1), proposers) {
+		m.sendToProposers(excerpts, nextHeight, proposer)
 	}
 	if len(local) > 0 {
 		m.sendToProposers(local, nextHeight, m.selectResendProposers(proposers)...)
 	}
-	for target, transactions := range outgoing {
-		m.sendBatches(target.peer, transactions, nextHeight, target.destination)
+	for target, excerpts := range outgoing {
+		m.sendBatches(target.peer, excerpts, nextHeight, target.destination)
 	}
 }
 
@@ -205,13 +204,13 @@ func (m *Mempool) selectResendProposers(proposers []chain.Address) []chain.Addre
 	return proposers
 }
 
-func (m *Mempool) sendToProposers(transactions [][]byte, nextHeight int64, proposers ...chain.Address) {
+func (m *Mempool) sendToProposers(excerpts []stream.Excerpt, nextHeight int64, proposers ...chain.Address) {
 	var indirect []chain.Address
 	for _, proposer := range proposers {
 		peers, isOwn := m.host.GetValidatorPeers(proposer), proposer == m.host.GetValidator()
 		if isOwn {
 			m.mutex.Lock()
-			m.addReceived(transactions, nextHeight)
+			m.addReceived(excerpts, nextHeight)
 			m.mutex.Unlock()
 		}
 		// Only a relay is connected to both nodes of a proposer.
@@ -220,11 +219,11 @@ func (m *Mempool) sendToProposers(transactions [][]byte, nextHeight int64, propo
 			continue
 		}
 		for _, peer := range peers {
-			m.sendBatches(peer, transactions, nextHeight, proposer)
+			m.sendBatches(peer, excerpts, nextHeight, proposer)
 		}
 	}
 	if hop, found := m.host.SelectNextHop(); found && len(indirect) > 0 {
-		m.sendBatches(hop, transactions, nextHeight, indirect...)
+		m.sendBatches(hop, excerpts, nextHeight, indirect...)
 	}
 }
 
@@ -256,14 +255,10 @@ func encodeDestinations(destinations []chain.Address) (encoded [][]byte) {
 	return encoded
 }
 
-func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, nextHeight int64, destinations ...chain.Address) {
-	batch := &mempoolpb.Batch{Destinations: encodeDestinations(destinations), NextHeight: nextHeight}
-	maxBytes := maxBatchBytes
-	if m.checker == nil {
-		maxBytes -= maxBatchTransactions * shortHashSize
-	}
-	for batch.Transactions = range splitBatches(transactions, maxBytes) {
-		batch.Predecessors = m.encodePredecessors(batch.Transactions)
+func (m *Mempool) sendBatches(peer p2p.ID, excerpts []stream.Excerpt, nextHeight int64, destinations ...chain.Address) {
+	for _, part := range m.splitExcerpts(excerpts, maxBatchBytes) {
+		batch := m.newBatch(part, nextHeight)
+		batch.Destinations = encodeDestinations(destinations)
 		m.host.Send(peer, transactionChannel, chain.MustMarshal(batch))
 	}
 }
@@ -278,7 +273,10 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	if err := batch.UnmarshalVTUnsafe(payload); err != nil {
 		return err
 	}
+	excerpts, err := decodeExcerpts(&batch)
 	switch {
+	case err != nil:
+		return err
 	case len(batch.Destinations) > maxDestinations:
 		return fmt.Errorf("batch has %d destinations, limit is %d", len(batch.Destinations), maxDestinations)
 	case batch.BackupReply != nil:
@@ -293,37 +291,36 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	case batch.BackupId != 0:
 		m.handleBackupRequest(from, &batch)
 	}
-	m.storePredecessors(from, &batch)
-	costBytes := len(payload) + transitOverheadBytes*(1+len(batch.Transactions))
+	costBytes := len(payload) + len(batch.Links) + transitOverheadBytes*(len(excerpts)+len(batch.Transactions))
 	if batch.MustForward {
-		m.addTransitBatch(batch.Transactions, costBytes, batch.NextHeight)
+		m.addTransitBatch(excerpts, costBytes, batch.NextHeight)
 		return nil
 	}
-	return m.routeBatch(from, &batch, costBytes)
+	return m.routeBatch(from, &batch, excerpts, costBytes)
 }
 
 // routeBatch queues a peer's transactions. A relay does not check them, so an invalid transaction
 // blames no peer.
-func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int) error {
+func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, excerpts []stream.Excerpt, costBytes int) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	transactions, _ := m.filterReplays(batch.Transactions, batch.NextHeight)
+	excerpts = m.filterExcerptReplays(excerpts, batch.NextHeight)
 	for _, encoded := range batch.Destinations {
 		var destination chain.Address
 		if err := chain.CopyExact("destination", destination[:], encoded); err != nil {
 			return err
 		}
 		if destination == m.host.GetValidator() {
-			m.addReceived(transactions, batch.NextHeight)
+			m.addReceived(excerpts, batch.NextHeight)
 		}
 		for _, peer := range m.host.GetForwardingPeers(destination, from) {
-			m.queueForRelay(route{peer, destination}, transactions, costBytes)
+			m.queueForRelay(route{peer, destination}, excerpts, costBytes)
 		}
 	}
 	return nil
 }
 
-func (f *forwarding) queueForRelay(target route, transactions [][]byte, costBytes int) {
+func (f *forwarding) queueForRelay(target route, excerpts []stream.Excerpt, costBytes int) {
 	if f.outgoingBytes+costBytes > maxTransitBytes {
 		return
 	}
@@ -332,7 +329,7 @@ func (f *forwarding) queueForRelay(target route, transactions [][]byte, costByte
 		queue = &relayQueue{dueTime: time.Now().Add(flushDelay)}
 		f.outgoing[target] = queue
 	}
-	queue.transactions = append(queue.transactions, transactions...)
+	queue.excerpts = append(queue.excerpts, excerpts...)
 	queue.costBytes += costBytes
 	f.outgoingBytes += costBytes
 	f.scheduleFlush(queue.dueTime)

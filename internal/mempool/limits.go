@@ -55,6 +55,8 @@ type congestion struct {
 	// committedSequence. Only a later transaction can show that, so acceptsProbe admits one while none commits.
 	committedSequence uint64
 	acceptsProbe      bool
+	// acceptedHeight is the height at which the latest entry became local.
+	acceptedHeight int64
 	// emptyBlockCount is the number of consecutive blocks without a transaction.
 	emptyBlockCount int
 }
@@ -109,8 +111,7 @@ func (m *Mempool) isLinkCongested() bool {
 // estimateCongestion follows a block that has committed localBytes of this node's transactions.
 func (m *Mempool) estimateCongestion(localBytes int) {
 	m.refusedPriority = math.Inf(-1)
-	m.acceptsProbe = m.checker == nil && localBytes == 0 &&
-		(m.lastLocal == nil || m.height-m.lastLocal.addedHeight > overdueBlocks)
+	m.acceptsProbe = m.checker == nil && localBytes == 0 && m.height-m.acceptedHeight > overdueBlocks
 	remainingBytes, isOverdue := maxBacklogBlocks*m.drainBytes, false
 	isOmitted := m.checker == nil && m.emptyBlockCount >= targetProposerCount
 	if isOmitted || float64(m.local.bytes) <= remainingBytes {

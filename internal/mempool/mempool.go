@@ -1,7 +1,7 @@
 // Package mempool holds transactions until they are committed.
 //
-// Transactions are not flooded. The node that accepts one from a client stores a backup on one peer,
-// which sends it to the next proposers. The node sends it again until it is committed or reported as dropped.
+// Transactions are not flooded. The node that accepts one from a client writes it to its disk, and stores a backup on
+// one peer, which sends it to the next proposers. The node sends it again until it is committed or reported as dropped.
 // Every other node first sees it in a block.
 package mempool
 
@@ -15,11 +15,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 // The reasons for which the mempool, as opposed to the application, refuses a transaction.
@@ -29,6 +31,7 @@ var (
 	ErrBusy             = errors.New("too many transactions are waiting to be checked")
 	ErrNoPeers          = errors.New("node has no peers")
 	ErrNoBackup         = errors.New("no peer has confirmed a backup")
+	ErrNotSaved         = errors.New("node cannot write transactions to its disk")
 	ErrMissingBlocks    = errors.New("node lacks blocks that may hold the transaction")
 	ErrTooLarge         = errors.New("transaction is too large")
 	ErrDuplicate        = errors.New("transaction is already in the mempool")
@@ -49,8 +52,9 @@ type Options struct {
 	Config
 	Application Application
 	Blocks      Blocks
-	// Path is the file of pending transactions.
-	Path string
+	// FS holds DataDirectory, which has the log of pending transactions.
+	FS            vfs.FS
+	DataDirectory string
 	// PrunedHashesPath, if set, is the directory for the hashes of an external application's transactions.
 	PrunedHashesPath string
 	// GetUpcomingProposers returns the validators that are expected to build the next count blocks.
@@ -77,10 +81,9 @@ type Mempool struct {
 	orphanSignal chan struct{}
 	// takeoverMutex is taken before checkSlot.
 	takeoverMutex sync.Mutex
-	// hasOwnOrphans is set while a plain application's transactions from before a restart or a skip await their check.
+	// hasOwnOrphans is set while transactions from before a restart or a skip await their check.
 	hasOwnOrphans atomic.Bool
 	checkState
-	pendingFile
 	pruned prunedHashes
 	hashTransfer
 
@@ -95,6 +98,8 @@ type Mempool struct {
 	replayFilter
 	ordering
 	backups backupStore
+	// log holds the local entries and the orphans.
+	log *streamlog.Log
 	// skippedHeight is that of the last SkipTo.
 	skippedHeight       int64
 	height, maxBlockGas int64
@@ -112,8 +117,8 @@ func New(host *p2p.Host, options Options) *Mempool {
 			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]*holderConnection{}, repairSignal: make(chan struct{}, 1),
 			seed: maphash.MakeSeed(),
 		},
-		demand:  demand{medianPriority: math.Inf(1)},
-		backups: newBackupStore(), pendingFile: pendingFile{compactionSignal: make(chan struct{}, 1)},
+		demand:       demand{medianPriority: math.Inf(1)},
+		ordering:     newOrdering(),
 		pruned:       prunedHashes{signal: make(chan struct{}, 1)},
 		hashTransfer: hashTransfer{hashRequests: make(chan hashRequest, maxQueuedHashRequests)},
 		checkState:   checkState{recheckSignal: make(chan struct{}, 1)},
@@ -122,7 +127,8 @@ func New(host *p2p.Host, options Options) *Mempool {
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
 	m.initializeFilter()
-	m.initializeOrdering()
+	m.log = streamlog.New(options.FS, options.FS.PathJoin(options.DataDirectory, logDirectoryName), &m.mutex)
+	m.backups = newBackupStore(m.log)
 	host.Register(transactionChannel, transactionLimits, m.handleBatch)
 	host.OnPeerChange(m.handlePeerChange)
 	return m
@@ -134,8 +140,6 @@ func (m *Mempool) Run(ctx context.Context) error {
 	defer goroutines.Wait()
 	goroutines.Go(func() { m.checkInBackground(ctx) })
 	goroutines.Go(func() { m.repairBackups(ctx) })
-	goroutines.Go(func() { m.compactFile(ctx) })
-	goroutines.Go(func() { m.saveDuringHalts(ctx) })
 	goroutines.Go(func() { m.adoptInBackground(ctx) })
 	goroutines.Go(func() { m.maintainPrunedHashes(ctx) })
 	if m.recordsPrunedHashes() {
@@ -189,7 +193,7 @@ func (m *Mempool) ReapAfter(pending [][]byte, targetBytes int64) [][]byte {
 func (m *Mempool) reapAfterNonces(nonces pendingNonces, targetBytes int64) [][]byte {
 	if m.checker != nil {
 		received, height, _ := m.takeReceived(int(targetBytes))
-		m.admitTransactions(context.Background(), received, sourcePeer, height)
+		m.admitReceived(context.Background(), received, height)
 	} else {
 		m.waitForRecheck()
 	}

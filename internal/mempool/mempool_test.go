@@ -1,11 +1,9 @@
 package mempool
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
@@ -85,7 +84,8 @@ func newState(height int64) *chain.State {
 
 func newOptions(application Application) Options {
 	return Options{
-		Config: DefaultConfig(), Application: application, Blocks: &testBlocks{},
+		Config: DefaultConfig(), Application: application, Blocks: &testBlocks{}, FS: vfs.NewCrashableMem(),
+		DataDirectory:        "/",
 		Logger:               slog.New(slog.DiscardHandler),
 		GetUpcomingProposers: func(int) []chain.Address { return nil }, IsCurrent: func() bool { return true },
 	}
@@ -97,9 +97,8 @@ func startMempool(t testing.TB, options Options) *Mempool {
 		_, key := chaintest.NewKey("validator-1")
 		p2ptest.Endorse(options, key)
 	})[0]
-	options.Path = cmp.Or(options.Path, filepath.Join(t.TempDir(), "mempool"))
 	mempool := New(host, options)
-	require.NoError(t, mempool.LoadFile())
+	require.NoError(t, mempool.LoadPending())
 	mempool.SkipTo(newState(options.Blocks.(*testBlocks).getHeight()))
 	p2ptest.RunInBackground(t, mempool.Run)
 	p2ptest.Start(t, host)
@@ -211,7 +210,6 @@ func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
 	var mempools []*Mempool
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
-		options.Path = filepath.Join(t.TempDir(), "mempool")
 		options.GetUpcomingProposers = func(int) []chain.Address {
 			return []chain.Address{getValidator(int(proposerIndex.Load()))}
 		}

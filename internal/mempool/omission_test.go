@@ -43,7 +43,8 @@ func TestResendExtendsBeyondOmittedTransactions(t *testing.T) {
 				}
 				origin.stallTime = time.Time{} // A pause of the host must not count as a stall.
 				origin.Update(state, committed)
-				if resent, _ := origin.takeQueued(); slices.Equal(resent[len(resent)-1], last) {
+				excerpts, _ := origin.takeQueued()
+				if resent := joinTransactions(excerpts); slices.Equal(resent[len(resent)-1], last) {
 					resendHeights = append(resendHeights, height)
 				}
 			}

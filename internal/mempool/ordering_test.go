@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"path/filepath"
-	"slices"
 	"testing"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
@@ -14,21 +12,37 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
+
+// acceptSeparately gives each transaction its own stream entry.
+func acceptSeparately(t *testing.T, origin *Mempool, texts ...string) {
+	for _, text := range texts {
+		require.True(t, origin.admitTransactions(t.Context(), toBytes(text), sourceClient, 0)[0].IsPending())
+		origin.origin.Seal(0)
+	}
+}
+
+// forwardEntries has proposer check the stream entries that hold texts, which arrive in that order.
+func forwardEntries(t *testing.T, origin, proposer *Mempool, texts ...string) {
+	var excerpts []stream.Excerpt
+	for _, text := range texts {
+		excerpts = append(excerpts, origin.listExcerpts([]*entry{origin.findEntry([]byte(text))})...)
+	}
+	batch := origin.newBatch(excerpts, 0)
+	batch.Destinations = encodeDestinations([]chain.Address{proposer.host.GetValidator()})
+	require.NoError(t, proposer.handleBatch(p2p.ID{1}, chain.MustMarshal(batch)))
+	for len(proposer.received) > 0 {
+		proposer.checkReceived(t.Context())
+	}
+}
 
 // newForwarder returns an origin of accepted, and a function that has proposer check some of them.
 func newForwarder(t *testing.T, proposer *Mempool, accepted ...string) (*Mempool, func(texts ...string)) {
 	origin := newIdleMempool(t, &plainApplication{})
-	origin.admitTransactions(t.Context(), toBytes(accepted...), sourceClient, 0)
-	return origin, func(texts ...string) {
-		require.NoError(t, proposer.handleBatch(p2p.ID{1}, chain.MustMarshal(&mempoolpb.Batch{
-			Destinations: encodeDestinations([]chain.Address{proposer.host.GetValidator()}),
-			Transactions: toBytes(texts...), Predecessors: origin.encodePredecessors(toBytes(texts...)),
-		})))
-		for len(proposer.received) > 0 {
-			proposer.checkReceived(t.Context())
-		}
-	}
+	acceptSeparately(t, origin, accepted...)
+	return origin, func(texts ...string) { forwardEntries(t, origin, proposer, texts...) }
 }
 
 func TestProposerKeepsTheOrderOfTheOrigin(t *testing.T) {
@@ -43,7 +57,9 @@ func TestProposerKeepsTheOrderOfTheOrigin(t *testing.T) {
 	forward("d")
 	proposer.Update(newState(remoteLifetimeBlocks+1), nil)
 	require.Empty(t, proposer.List(10))
-	forward("b", "c", "d")
+	forward("d")
+	require.Empty(t, proposer.List(10))
+	forward("a", "b", "c")
 	require.Equal(t, toBytes("b", "c", "d"), proposer.List(10))
 }
 
@@ -55,106 +71,129 @@ func TestRefusedOrDroppedPredecessorBlocksNothing(t *testing.T) {
 	require.Equal(t, toBytes("0", "1"), proposer.List(10))
 }
 
-// newHolder returns a node with the backups of held, of an origin that has accepted "a" to "d".
-func newHolder(t *testing.T, held ...string) *Mempool {
-	holder := newIdleMempool(t, &plainApplication{})
-	origin, _ := newForwarder(t, holder, "a", "b", "c", "d")
-	require.NoError(t, holder.handleBatch(p2p.ID{1}, chain.MustMarshal(&mempoolpb.Batch{
-		BackupId: 1, Transactions: toBytes(held...), Predecessors: origin.encodePredecessors(toBytes(held...)),
-	})))
+func TestSharedTransactionReleasesNoSuccessor(t *testing.T) {
+	for _, committed := range [][][]byte{nil, toBytes("shared")} {
+		proposer := newIdleMempool(t, &plainApplication{})
+		_, forwardFirst := newForwarder(t, proposer, "a", "shared", "b")
+		_, forwardSecond := newForwarder(t, proposer, "shared")
+		forwardSecond("shared")
+		proposer.Update(newState(1), committed)
+		forwardFirst("shared", "b", "a")
+		require.Equal(t, toBytes("shared", "a", "b")[len(committed):], proposer.List(10))
+	}
+}
+
+func TestFullInboxOrPoolAdmitsNoSuccessor(t *testing.T) {
+	for _, isPoolFull := range []bool{false, true} {
+		proposer, large := newIdleMempool(t, &plainApplication{}), fmt.Sprintf("%1000d", 0)
+		_, forward := newForwarder(t, proposer, large, "small")
+		if isPoolFull {
+			proposer.remote.bytes = proposer.getLimit(false).bytes - 500
+		} else {
+			proposer.receivedBytes = maxInboxBlocks*proposer.maxBlockBytes - 500
+		}
+		forward(large, "small")
+		forward("small")
+		require.Empty(t, proposer.List(10))
+	}
+}
+
+func TestMalformedLinksAreRefused(t *testing.T) {
+	for expected, links := range map[string][]byte{
+		"expected a multiple of 44":        {0},
+		"1 of 1 transactions have no link": make([]byte, linkBytes),
+		"has 2 transactions, but 1 remain": append(make([]byte, linkBytes-1), 2),
+	} {
+		_, err := decodeExcerpts(&mempoolpb.Batch{Transactions: toBytes("a"), Links: links})
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// The backlog exceeds what a repair moves for an application with nonces.
+func TestAcceptanceWaitsUntilOneHolderHasEveryPredecessor(t *testing.T) {
+	mempools, _ := startMempools(t, 3, func(_ int, options *Options) { options.Application = &plainApplication{} })
+	origin := mempools[0]
+	var backlog []string
+	for index := range 2 * maxMovedBackupBytes / 5000 {
+		backlog = append(backlog, fmt.Sprintf("%-5000d", index))
+	}
+	submitAll(t, origin, backlog...)
+	mempools[2].replication.isStopping.Store(true)
+	waitForBackup(t, origin, backlog[0])
+	mempools[1].replication.isStopping.Store(true)
+	submitAll(t, origin, "last")
+	require.ErrorIs(t, origin.Replicate(t.Context(), toBytes("last")), ErrNoBackup)
+
+	mempools[2].replication.isStopping.Store(false)
+	waitForBackup(t, origin, "last")
+	require.Equal(t, len(backlog)+1, mempools[2].countBackups())
+	mempools[2].handlePeerChange(p2p.Peer{ID: origin.host.ID()}, false)
+	waitForLocalCount(t, mempools[2], len(backlog)+1)
+	require.Equal(t, toBytes(append(backlog, "last")...), mempools[2].List(1000))
+}
+
+func newHolder(t *testing.T, application Application, held ...string) *Mempool {
+	holder := newIdleMempool(t, application)
+	sendBackup(t, holder, 1, held...)
 	return holder
 }
 
 func restartIdleMempool(t *testing.T, stopped *Mempool) *Mempool {
-	restarted := newIdleMempool(t, &plainApplication{})
-	restarted.options.Path = filepath.Join(t.TempDir(), "mempool")
-	stopped.options.Path = restarted.options.Path
-	stopped.replication.isStopping.Store(true)
-	require.NoError(t, stopped.rewriteFile())
-	require.NoError(t, restarted.LoadFile())
+	require.NoError(t, stopped.saveBackups())
+	options, host := newOptions(&plainApplication{}), p2ptest.NewHosts(t, 1)[0]
+	options.FS = copySyncedFiles(stopped).FS
+	restarted := New(host, options)
+	require.NoError(t, restarted.LoadPending())
+	p2ptest.Start(t, host)
 	return restarted
 }
 
 func TestTakeoverKeepsTheOrderOfTheOrigin(t *testing.T) {
-	for _, mustRestart := range []bool{false, true} {
-		holder := newHolder(t, "d", "b", "c")
-		if mustRestart {
-			holder = restartIdleMempool(t, holder)
-		}
-		holder.markOrphaned(p2p.ID{1})
-		holder.adoptOrphans(t.Context())
-		require.Empty(t, holder.List(10))
-		holder.Update(newState(1), toBytes("a"))
-		holder.adoptOrphans(t.Context())
-		require.Equal(t, toBytes("b", "c", "d"), holder.List(10))
-	}
-}
-
-func TestTakeoverWaitsForALostPredecessorUntilTheTimeout(t *testing.T) {
-	holder := newHolder(t, "d", "c")
-	holder.markOrphaned(p2p.ID{1})
-	holder.Update(newState(gapLifetimeBlocks+1), nil)
-	holder.adoptOrphans(t.Context())
-	require.Equal(t, toBytes("c", "d"), holder.List(10))
-}
-
-func TestTakeoverFindsAPredecessorInSkippedBlocks(t *testing.T) {
-	holder := restartIdleMempool(t, newHolder(t, "b"))
+	holder := restartIdleMempool(t, newHolder(t, &plainApplication{}, "a", "b", "c", "d"))
 	holder.options.Blocks.(*testBlocks).addBlock(1, "a")
 	holder.SkipTo(newState(1))
 	holder.adoptOrphans(t.Context())
-	require.Equal(t, toBytes("b"), holder.List(10))
+	require.Equal(t, toBytes("b", "c", "d"), holder.List(10))
 }
 
-func TestPredecessorsNeverCrossOrigins(t *testing.T) {
-	holder := newHolder(t, "a", "b")
-	holder.admitTransactions(t.Context(), toBytes("x"), sourceClient, 0)
+func TestSkipInATakeoverKeepsTheOrder(t *testing.T) {
+	holder := newHolder(t, &plainApplication{}, "a", "b")
 	holder.markOrphaned(p2p.ID{1})
-	holder.adoptOrphans(t.Context())
-	holder.admitTransactions(t.Context(), toBytes("y"), sourceClient, 0)
-	first, second := computeShortHash([]byte("a")), computeShortHash([]byte("x"))
-	for range 2 {
-		require.Equal(t, slices.Concat(make([]byte, 2*shortHashSize), first[:], second[:]),
-			holder.encodePredecessors(toBytes("a", "x", "b", "y")))
-		holder = restartIdleMempool(t, holder)
-		holder.adoptOrphans(t.Context())
+	holder.admitTransactions(t.Context(), toBytes("a"), sourceBackup, 0)
+	holder.options.Blocks.(*testBlocks).addBlock(1)
+	holder.SkipTo(newState(1))
+	for _, survivor := range []*Mempool{restartIdleMempool(t, holder), holder} {
+		survivor.adoptOrphans(t.Context())
+		require.Equal(t, toBytes("a", "b"), survivor.List(10))
 	}
 }
 
-func TestTakeoverLinksAcrossARefusedOrDroppedTransaction(t *testing.T) {
-	for _, scenario := range []string{"refused", "dropped", "refused after a restart", "refused before a restart"} {
-		t.Run(scenario, func(t *testing.T) {
-			holder := newIdleMempool(t, &sequenceApplication{})
-			origin, forward := newForwarder(t, holder, "0", "1", "7", "8", "2")
-			accepted := origin.List(10)
-			require.NoError(t, holder.handleBatch(p2p.ID{1}, chain.MustMarshal(&mempoolpb.Batch{
-				BackupId: 1, Transactions: accepted, Predecessors: origin.encodePredecessors(accepted),
-			})))
-			switch scenario {
-			case "dropped":
-				holder.removeReleased(p2p.ID{1}, toBytes("8"))
-			case "refused before a restart":
-				forward("0", "1", "7", "8")
-				fallthrough
-			case "refused after a restart":
-				holder = restartIdleMempool(t, holder)
-				holder.options.Application = &sequenceApplication{}
-			}
-			holder.markOrphaned(p2p.ID{1})
-			holder.adoptOrphans(t.Context())
-			expected := computeShortHash([]byte("1"))
-			require.Equal(t, expected[:], holder.encodePredecessors(toBytes("2")))
-		})
-	}
-}
-
-func TestSubmissionAfterATakeoverFollowsTheBacklog(t *testing.T) {
-	holder := newHolder(t, "a", "b")
+func TestOrphanWaitsForAPredecessorThatNeedsSkippedBlocks(t *testing.T) {
+	holder := newHolder(t, &plainApplication{}, "a")
+	holder.SkipTo(newState(1))
+	sendBackup(t, holder, 1, "b")
 	holder.markOrphaned(p2p.ID{1})
 	holder.adoptOrphans(t.Context())
-	holder.admitTransactions(t.Context(), toBytes("x", "y"), sourceClient, 0)
-	first, second := computeShortHash([]byte("b")), computeShortHash([]byte("x"))
-	require.Equal(t, slices.Concat(first[:], second[:]), holder.encodePredecessors(toBytes("x", "y")))
+	require.Empty(t, holder.List(10))
+	holder.options.Blocks.(*testBlocks).addBlock(1)
+	holder.Update(newState(2), nil)
+	holder.adoptOrphans(t.Context())
+	require.Equal(t, toBytes("a", "b"), holder.List(10))
+}
+
+func TestSubmissionFollowsAnAdoptedBacklogWithRefusals(t *testing.T) {
+	application := &plainApplication{}
+	application.refusedPrefix.Store("refused")
+	holder := newHolder(t, application, "a", "refused", "dropped", "b")
+	holder.removeReleased(p2p.ID{1}, toBytes("dropped"))
+	acceptSeparately(t, holder, "x")
+	holder.markOrphaned(p2p.ID{1})
+	holder.adoptOrphans(t.Context())
+	holder.origin.Seal(0)
+	acceptSeparately(t, holder, "y")
+	proposer := newIdleMempool(t, &plainApplication{})
+	forwardEntries(t, holder, proposer, "x", "y", "b", "a")
+	require.Equal(t, toBytes("x", "a", "b", "y"), proposer.List(10))
 }
 
 type disconnectedApplication struct{}
@@ -163,9 +202,8 @@ func (disconnectedApplication) CheckTx(context.Context, *abcitypes.RequestCheckT
 	return nil, io.EOF
 }
 
-func TestFailedCheckKeepsThePredecessorsInTheFile(t *testing.T) {
-	holder := newHolder(t, "b", "a")
-	holder.options.Application = disconnectedApplication{}
+func TestFailedCheckKeepsTheOrderInTheLog(t *testing.T) {
+	holder := newHolder(t, disconnectedApplication{}, "a", "b")
 	holder.markOrphaned(p2p.ID{1})
 	holder.adoptOrphans(t.Context())
 	holder = restartIdleMempool(t, holder)
@@ -174,13 +212,15 @@ func TestFailedCheckKeepsThePredecessorsInTheFile(t *testing.T) {
 }
 
 func TestSavedTransactionsPrecedeNewSubmissions(t *testing.T) {
-	origin := newHolder(t, "b")
-	origin.admitTransactions(t.Context(), toBytes("a", "b", "c"), sourceClient, 0)
+	origin := newHolder(t, &plainApplication{}, "b")
+	acceptSeparately(t, origin, "a", "b", "c")
 	origin = restartIdleMempool(t, origin)
 	origin.hasOwnQuorum.Store(true)
 	submitAll(t, origin, "d")
-	origin.adoptOrphans(t.Context())
 	require.Equal(t, toBytes("a", "b", "c", "d"), origin.List(10))
+	proposer := newIdleMempool(t, &plainApplication{})
+	forwardEntries(t, origin, proposer, "d", "c", "b", "a")
+	require.Equal(t, toBytes("a", "b", "c", "d"), proposer.List(10))
 }
 
 func TestOmittedTransactionsAreNoCongestion(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/stream"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 type entry struct {
@@ -18,9 +20,9 @@ type entry struct {
 	transaction []byte
 	// hash is set only for a local entry.
 	hash chain.Hash
-	// predecessor is a plain application's previous local entry of the same origin. isForeign is set if that is a peer.
-	predecessor *entry
-	isForeign   bool
+	// logKey is set for a local entry, and streamSequence too if the application has no nonces.
+	logKey         streamlog.Key
+	streamSequence stream.Sequence
 	// sequence numbers the entries in order of arrival.
 	sequence uint64
 	// account is nil if the application has no nonces, and once isNonceUsed is set.
@@ -40,8 +42,8 @@ type entry struct {
 	mayLackPredecessor bool
 	// needsRecheck is set from a block until a plain application has checked the entry again.
 	needsRecheck bool
-	// isSaved is set while the file holds the entry, and isGapCharged while gapUsage does.
-	isSaved, isGapCharged bool
+	// isGapCharged is set while gapUsage counts the entry.
+	isGapCharged bool
 	// isQueued is set while the entry waits to be forwarded.
 	isQueued               bool
 	isNonceUsed, isRemoved bool
@@ -96,19 +98,16 @@ type pool struct {
 	byTransaction map[string]*entry
 	localByHash   map[chain.Hash]*entry
 	accounts      map[fastpath.Sender]*account
-	// localByShortHash is empty if the application has nonces.
-	localByShortHash map[shortHash]*entry
-	local, remote    partition
+	local, remote partition
 	// adopted and gapUsage are parts of local: the adopted entries, and the others that are behind a nonce gap.
 	adopted, gapUsage usage
 }
 
 func newPool() pool {
 	return pool{
-		byTransaction:    map[string]*entry{},
-		localByHash:      map[chain.Hash]*entry{},
-		localByShortHash: map[shortHash]*entry{},
-		accounts:         map[fastpath.Sender]*account{},
+		byTransaction: map[string]*entry{},
+		localByHash:   map[chain.Hash]*entry{},
+		accounts:      map[fastpath.Sender]*account{},
 	}
 }
 
@@ -167,11 +166,11 @@ func (p *pool) markLocal(marked *entry, isAdopted bool) {
 	p.localByHash[marked.hash] = marked
 }
 
-func (p *pool) removeEntry(removed *entry) {
+// deleteEntry is the pool's part of Mempool.removeEntry.
+func (p *pool) deleteEntry(removed *entry) {
 	removed.isRemoved = true
 	delete(p.byTransaction, string(removed.transaction))
 	delete(p.localByHash, removed.hash)
-	delete(p.localByShortHash, shortHash(removed.hash[:]))
 	p.getPartition(removed.isLocal).addEntry(removed, -1)
 	if removed.isAdopted {
 		p.adopted.addEntry(removed, -1)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/store"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 // maxRememberedCommits bounds the replay filter.
@@ -68,6 +69,17 @@ func (m *Mempool) filterReplays(transactions [][]byte, nextHeight int64) (uncomm
 	return slices.DeleteFunc(slices.Clone(transactions), m.isRecentCommit), true
 }
 
+// filterExcerptReplays is filterReplays for excerpts. It requires the mutex.
+func (m *Mempool) filterExcerptReplays(excerpts []stream.Excerpt, nextHeight int64) []stream.Excerpt {
+	if m.checker != nil {
+		return excerpts
+	}
+	if _, isCovered := m.filterReplays(nil, nextHeight); !isCovered {
+		return nil
+	}
+	return filterExcerpts(excerpts, m.isRecentCommit)
+}
+
 // rememberCommits also removes them from the queues that no other step of Update prunes.
 func (m *Mempool) rememberCommits(committed [][]byte) {
 	sendSignal(m.pruned.signal)
@@ -77,7 +89,7 @@ func (m *Mempool) rememberCommits(committed [][]byte) {
 		}
 		m.removeReceived(m.isRecentCommit)
 		for _, queue := range m.outgoing {
-			queue.transactions = slices.DeleteFunc(queue.transactions, m.isRecentCommit)
+			queue.excerpts = filterExcerpts(queue.excerpts, m.isRecentCommit)
 		}
 	}
 }
@@ -86,6 +98,7 @@ func (m *Mempool) rememberCommits(committed [][]byte) {
 // blocks are read, and the origins of all others send them again.
 func (m *Mempool) suspendPending(skippedHeight int64) {
 	m.forgottenHeight = skippedHeight
+	earlierOrphans := slices.Clone(m.backups.getOrigin(orphanOrigin).backups)
 	for _, pending := range m.entries {
 		if pending.isRemoved {
 			continue
@@ -97,22 +110,22 @@ func (m *Mempool) suspendPending(skippedHeight int64) {
 			m.removeEntry(pending)
 		}
 	}
-	m.removeReceived(func([]byte) bool { return true })
+	// In the middle of a takeover, the remaining orphans are the successors of local entries.
+	for _, held := range earlierOrphans {
+		m.backups.makeOrphan(held)
+	}
+	m.discardReceived()
 	clear(m.outgoing)
 	m.outgoingBytes, m.transitBatches, m.transitBytes = 0, nil, 0
 }
 
 func (m *Mempool) moveToOrphans(moved *entry) *backup {
 	m.removeEntry(moved)
-	m.requestSave()
 	// A takeover that is still in progress removes its own orphan.
 	if previous := m.backups.findBackup(m.backups.getOrigin(orphanOrigin), moved.transaction); previous != nil {
 		m.backups.removeBackup(previous)
 	}
 	held := backup{transaction: moved.transaction, addedHeight: moved.addedHeight, checkedHeight: m.height}
-	if held.isOwn = !moved.isForeign; moved.isForeign && moved.predecessor != nil {
-		held.predecessor = shortHash(moved.predecessor.hash[:]) // It may have just become an orphan too.
-	}
 	return m.backups.insertBackup(orphanOrigin, held)
 }
 
@@ -176,7 +189,6 @@ func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skip
 		}
 		m.mutex.Lock()
 		m.backups.removeCommitted(block.Transactions, m.isStillValid)
-		m.markFinal(block.Transactions...)
 		m.mutex.Unlock()
 	}
 	for _, candidate := range orphans {
@@ -193,7 +205,6 @@ func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skip
 			candidate.held.checkedHeight = max(candidate.held.checkedHeight, skippedHeight)
 		} else if errors.Is(err, ErrCommitted) {
 			m.backups.removeBackup(candidate.held)
-			m.markFinal(candidate.transaction)
 			m.recentDrops.Remove(hashTransaction(candidate.transaction))
 		}
 		m.mutex.Unlock()

@@ -74,33 +74,36 @@ type backupReply struct {
 	isStored bool
 }
 
-// Replicate returns once a peer holds a backup of transactions. That peer forwards them to the next proposers, and
-// takes them over if this node disconnects. A validator that needs no peer in order to commit falls back to its disk.
-// The caller must not modify transactions afterwards.
+// Replicate returns once transactions and all earlier ones are on this node's disk, and a peer holds a backup. That
+// peer forwards them to the next proposers, and takes them over if this node disconnects. A validator that needs no
+// peer in order to commit needs no backup. The caller must not modify transactions afterwards.
 func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
-	mustForward := m.markForwarded(transactions)
+	commit, mustForward := m.startCommit(), m.markForwarded(transactions)
+	if err := m.backUpTransactions(ctx, transactions, mustForward); err != nil && !m.hasOwnQuorum.Load() {
+		sendSignal(m.replication.repairSignal)
+		return err
+	}
+	return waitForCommit(ctx, commit)
+}
+
+func (m *Mempool) backUpTransactions(ctx context.Context, transactions [][]byte, mustForward bool) error {
+	if m.checker == nil {
+		_, err := m.replicateStream(ctx, mustForward)
+		return err
+	}
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		err := m.replicateBatch(ctx, batch, mustForward)
-		if err == nil {
-			continue
-		}
-		if !m.hasOwnQuorum.Load() {
-			sendSignal(m.replication.repairSignal)
+		if _, err := m.replicateBatch(ctx, &mempoolpb.Batch{Transactions: batch, MustForward: mustForward}, nil); err != nil {
 			return err
-		}
-		if saveErr := m.saveUnreplicated(); saveErr != nil {
-			return fmt.Errorf("%w, and it is not on disk: %w", err, saveErr)
 		}
 	}
 	return nil
 }
 
-// HandOver saves and replicates every local transaction before a shutdown. The host must still be running.
+// HandOver saves the peers' backups and replicates every local transaction before a shutdown. The host must still be
+// running.
 func (m *Mempool) HandOver(ctx context.Context) {
 	m.replication.isStopping.Store(true)
-	m.fileMutex.Lock()
-	saveErr := m.rewriteFile()
-	m.fileMutex.Unlock()
+	saveErr := m.saveBackups()
 	switch count, err := m.replicateLocal(ctx); {
 	case saveErr != nil:
 		m.options.Logger.Warn("pending transactions may be lost", "error", errors.Join(saveErr, err))
@@ -145,9 +148,12 @@ func (m *Mempool) markReplicated(transactions [][]byte, holder *holderConnection
 
 // replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers.
 func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
+	if m.checker == nil {
+		return m.replicateStream(ctx, true)
+	}
 	transactions, mustForward := m.listUnreplicated(), true
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		if err = m.replicateBatch(ctx, batch, mustForward); err != nil {
+		if _, err = m.replicateBatch(ctx, &mempoolpb.Batch{Transactions: batch, MustForward: mustForward}, nil); err != nil {
 			break
 		}
 		mustForward = false
@@ -155,26 +161,14 @@ func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
 	return len(transactions), err
 }
 
-func (m *Mempool) newBackupBatch(transactions [][]byte, mustForward bool) *mempoolpb.Batch {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.checker == nil {
-		// NextHeight holds only for those that are still pending.
-		transactions = slices.DeleteFunc(slices.Clone(transactions), func(transaction []byte) bool {
-			return m.findEntry(transaction) == nil
-		})
-	}
-	// Only a peer that has received the batch knows its ID.
-	return &mempoolpb.Batch{
-		BackupId: rand.Uint64() | 1, Transactions: transactions, MustForward: mustForward, NextHeight: m.height + 1,
-	}
-}
-
-func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mustForward bool) error {
+// replicateBatch returns the peer that has stored batch, or nil if that has disconnected since. Unless required is nil,
+// it asks no other peer.
+func (m *Mempool) replicateBatch(
+	ctx context.Context, batch *mempoolpb.Batch, required *requiredHolder,
+) (*holderConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
 	defer cancel()
-	batch := m.newBackupBatch(transactions, mustForward)
-	batch.Predecessors = m.encodePredecessors(batch.Transactions)
+	batch.BackupId = rand.Uint64() | 1 // Only a peer that has received the batch knows its ID.
 	request := &backupRequest{
 		payload: chain.MustMarshal(batch), replies: make(chan backupReply, maxBackupPeers),
 		sendTimes: map[p2p.ID]time.Time{},
@@ -183,11 +177,19 @@ func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mus
 	defer m.replication.setRequest(batch.BackupId, nil)
 
 	previous, seed := m.replication.getHolder()
-	holder, found := m.findHolder(ctx, request, previous, seed)
-	if !found {
-		return fmt.Errorf("%w: asked %d peers", ErrNoBackup, len(request.sendTimes))
+	var holder p2p.ID
+	var found bool
+	if required == nil {
+		holder, found = m.findHolder(ctx, request, previous, seed)
+	} else {
+		timeout := max(required.minTimeout, m.sendRequest(request, required.id)+m.estimateRepairTime())
+		holder, found = request.waitForHolder(ctx, timeout)
 	}
-	m.markReplicated(transactions, m.replication.getConnection(holder))
+	if !found {
+		return nil, fmt.Errorf("%w: asked %d peers", ErrNoBackup, len(request.sendTimes))
+	}
+	connection := m.replication.getConnection(holder)
+	m.markReplicated(batch.Transactions, connection)
 	m.replication.replaceHolder(previous, holder)
 	if m.replication.loggedHolder.Swap(holder) != holder {
 		m.options.Logger.Info("another peer holds the backups of new transactions", "holder", holder.String())
@@ -195,7 +197,7 @@ func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mus
 	if sendTime, wasAsked := request.sendTimes[holder]; wasAsked {
 		m.replication.replyTime.Add((int64(time.Since(sendTime)) - m.replication.replyTime.Load()) / 8)
 	}
-	return nil
+	return connection, nil
 }
 
 // findHolder returns the first peer that stores request. It asks previous first, unless that is zero.
@@ -314,7 +316,6 @@ func (m *Mempool) handlePeerChange(peer p2p.Peer, isConnected bool) {
 	}
 	if holder := m.replication.holders[peer.ID]; holder != nil {
 		holder.isClosed.Store(true)
-		m.requestSave()
 		delete(m.replication.holders, peer.ID)
 		sendSignal(m.replication.repairSignal)
 	}
@@ -324,11 +325,6 @@ func (m *Mempool) repairBackups(ctx context.Context) {
 	for waitForSignal(ctx, m.replication.repairSignal) {
 		count, err := m.replicateLocal(ctx)
 		pause := min(backupTimeout, minHedgeDelay+time.Duration(count)*repairPausePerTransaction)
-		if err != nil && ctx.Err() == nil {
-			if saveErr := m.saveUnreplicated(); saveErr != nil {
-				m.options.Logger.Warn("pending transactions have no backup", "error", errors.Join(err, saveErr))
-			}
-		}
 		if err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			pause = backupTimeout

@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 func getTestValidator(index int) chain.Address {
@@ -35,7 +35,6 @@ func startMempools(
 	hosts := p2ptest.NewHosts(t, count, append(hostEdits, endorseTestValidator)...)
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
-		options.Path = filepath.Join(t.TempDir(), "mempool")
 		edit(index, &options)
 		mempools = append(mempools, New(host, options))
 		p2ptest.RunInBackground(t, mempools[index].Run)
@@ -149,7 +148,8 @@ func TestHolderLimitsWhatItForwardsInAStall(t *testing.T) {
 	holder.stallTime = time.Now()
 	holder.mutex.Unlock()
 	for range 100 {
-		holder.addTransitBatch([][]byte{make([]byte, transitOffsetBytes)}, transitOffsetBytes, 0)
+		excerpt := stream.Excerpt{Transactions: [][]byte{make([]byte, transitOffsetBytes)}}
+		holder.addTransitBatch([]stream.Excerpt{excerpt}, transitOffsetBytes, 0)
 	}
 	require.Len(t, holder.assignTransit(proposers, proposers)[proposers[0]], 1)
 }

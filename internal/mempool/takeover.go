@@ -71,16 +71,11 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 	m.checkSkippedBlocks(ctx, due, skippedHeight)
 
 	due, height, skippedHeight := m.listDueOrphans()
-	if m.checker == nil {
-		m.mutex.Lock()
-		due = m.orderOrphans(due)
-		m.mutex.Unlock()
-	}
-	isChecked := func(candidate orphan) bool { return m.checker != nil || candidate.checkedHeight >= skippedHeight }
 	var transactions, unchecked [][]byte
 	checkedHeight := skippedHeight
 	for _, candidate := range due {
-		if isChecked(candidate) {
+		// An orphan may be the successor of any earlier one.
+		if m.checker != nil || len(unchecked) == 0 && candidate.checkedHeight >= skippedHeight {
 			transactions = append(transactions, candidate.transaction)
 		} else {
 			unchecked, checkedHeight = append(unchecked, candidate.transaction), min(checkedHeight, candidate.checkedHeight)
@@ -92,7 +87,8 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 	isEveryNodeUpgraded := m.rules >= chain.RulesV3
 	m.mutex.Unlock()
 	if len(unchecked) > 0 && isEveryNodeUpgraded {
-		m.sendToProposers(unchecked, checkedHeight+1, m.options.GetUpcomingProposers(targetProposerCount)...)
+		proposers := m.options.GetUpcomingProposers(targetProposerCount)
+		m.sendToProposers(sealSeparateStream(unchecked, checkedHeight), checkedHeight+1, proposers...)
 	}
 	results := m.admitTransactions(ctx, transactions, sourceBackup, height)
 	if ctx.Err() != nil {
@@ -105,10 +101,10 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 		m.hasOwnOrphans.Store(false)
 	}
 	newCount := 0
-	for _, candidate := range due {
+	for index, candidate := range due {
 		result := Result{Err: fmt.Errorf("%w: those up to height %d", ErrMissingBlocks, skippedHeight)}
-		if isChecked(candidate) {
-			result, results = results[0], results[1:]
+		if index < len(results) {
+			result = results[index]
 		}
 		if candidate.held.retryHeight == 0 {
 			newCount++
@@ -122,6 +118,7 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 		m.options.Logger.Info("took over the transactions of a disconnected peer or an earlier run", "count", newCount)
 	}
 	m.logDrops()
+	m.log.StartCommit()
 	sendSignal(m.replication.repairSignal)
 	return false
 }

@@ -1,11 +1,6 @@
 package mempool
 
 import (
-	"bytes"
-	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -137,40 +132,6 @@ func TestRefusedBackupIsRecordedAndCheckedAgain(t *testing.T) {
 	waitForReap(t, holder, "2", "3")
 }
 
-func TestOnlyNodeKeepsAcceptedTransactionsAcrossRestarts(t *testing.T) {
-	application, blocks := &nonceApplication{}, &testBlocks{}
-	options := newOptions(application)
-	options.Path, options.Blocks = filepath.Join(t.TempDir(), "mempool"), blocks
-	crashed := startMempool(t, options)
-	for nonce := range 3 {
-		submitAll(t, crashed, fmt.Sprint(1, nonce, 0))
-		require.NoError(t, crashed.Replicate(t.Context(), toBytes(fmt.Sprint(1, nonce, 0))))
-	}
-	application.commitBlock(crashed, 1, blocks.addBlock(1, "1 0 0"))
-	content, err := os.ReadFile(options.Path)
-	require.NoError(t, err)
-
-	// The crash interrupts the last write.
-	options.Path += ".restarted"
-	require.NoError(t, os.WriteFile(options.Path, content[:len(content)-1], 0o600))
-	stopped := startMempool(t, options)
-	waitForReap(t, stopped, "1 1 0")
-	require.Empty(t, stopped.CountDrops())
-	submitAll(t, stopped, "2 0 1")
-	sendBackup(t, stopped, 1, "3 0 2")
-	stopped.HandOver(t.Context())
-	waitForReap(t, startMempool(t, options), "3 0 2", "2 0 1", "1 1 0")
-}
-
-func TestOnlyNodeAcceptsNothingThatItCannotSave(t *testing.T) {
-	mempool := startMempool(t, newOptions(&nonceApplication{}))
-	require.NoError(t, os.Mkdir(mempool.options.Path, 0o700))
-	submitAll(t, mempool, "1 0 0")
-	for range 2 {
-		require.ErrorIs(t, mempool.Replicate(t.Context(), toBytes("1 0 0")), ErrNoBackup)
-	}
-}
-
 func TestBackupOfDroppedTransactionDisplacesNoLaterOne(t *testing.T) {
 	holder := startMempool(t, newOptions(&nonceApplication{}))
 	sendBackup(t, holder, 1, "1 5 90 dropped", "2 0 1 dropped", "3 0 1 again..", "3 0 1 dropped")
@@ -192,21 +153,6 @@ func TestTransactionBehindGapYieldsItsBalanceAtATakeover(t *testing.T) {
 	waitForDrop(t, holder, "2 5 90")
 }
 
-func TestPostponedTakeoverSurvivesACrash(t *testing.T) {
-	options := newOptions(&nonceApplication{})
-	options.Path = filepath.Join(t.TempDir(), "mempool")
-	isolated := options
-	isolated.IsCurrent = func() bool { return false }
-	holder := startMempool(t, isolated)
-	require.True(t, holder.storeBackups(p2p.ID{1}, toBytes("1 0 0"), 0))
-	disconnectOrigin(holder, 1)
-	require.Eventually(t, func() bool {
-		_, err := os.Stat(options.Path)
-		return err == nil
-	}, p2ptest.Timeout, time.Millisecond)
-	waitForReap(t, startMempool(t, options), "1 0 0")
-}
-
 func TestEvictionReleasesTheBackup(t *testing.T) {
 	mempools, _ := startMempools(t, 2, func(_ int, options *Options) { options.MaxTransactions = 1 })
 	for fee := range 50 {
@@ -215,28 +161,4 @@ func TestEvictionReleasesTheBackup(t *testing.T) {
 	}
 	// A repair that overlaps an eviction may leave a backup to expire.
 	require.Less(t, mempools[1].countBackups(), 25)
-}
-
-// The repair, which can pause for seconds, does not run here.
-func TestLastCopyIsSavedWithoutWaitingForARepair(t *testing.T) {
-	for _, isOrigin := range []bool{false, true} {
-		survivor := newIdleMempool(t, &nonceApplication{})
-		survivor.options.Path = filepath.Join(t.TempDir(), "mempool")
-		p2ptest.RunInBackground(t, func(ctx context.Context) error {
-			survivor.compactFile(ctx)
-			return nil
-		})
-		if isOrigin {
-			survivor.admitTransactions(t.Context(), toBytes("1 0 0"), sourceClient, 0)
-			survivor.replication.holders[p2p.ID{1}] = &holderConnection{id: p2p.ID{1}}
-			survivor.markReplicated(toBytes("1 0 0"), survivor.replication.getConnection(p2p.ID{1}))
-		} else {
-			sendBackup(t, survivor, 1, "1 0 0")
-		}
-		disconnectOrigin(survivor, 1)
-		require.Eventually(t, func() bool {
-			content, _ := os.ReadFile(survivor.options.Path)
-			return bytes.Contains(content, []byte("1 0 0"))
-		}, p2ptest.Timeout, time.Millisecond)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 // transitLifetimeBlocks ends a holder's attempts. The origin continues them, by priority.
@@ -16,9 +17,9 @@ const transitOffsetBytes = 4 << 10
 
 // transitBatch holds backups that this node forwards to each proposer in turn, until it sees them in a block.
 type transitBatch struct {
-	transactions [][]byte
-	costBytes    int
-	addedHeight  int64
+	excerpts    []stream.Excerpt
+	costBytes   int
+	addedHeight int64
 	// recipients have been sent the batch. wasLate is set if the last to propose had room for it, but lacked it.
 	recipients []chain.Address
 	wasLate    bool
@@ -35,18 +36,16 @@ type transit struct {
 	isProposerSuspected bool
 }
 
-func (m *Mempool) addTransitBatch(transactions [][]byte, costBytes int, nextHeight int64) {
+func (m *Mempool) addTransitBatch(excerpts []stream.Excerpt, costBytes int, nextHeight int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	transactions, _ = m.filterReplays(transactions, nextHeight)
 	if m.transitBytes+costBytes > maxTransitBytes {
 		return
 	}
 	// A holder exceeds its share by up to one batch, and so do all the others.
-	for batch := range splitBatches(transactions, transitOffsetBytes) {
-		added := &transitBatch{
-			transactions: batch, costBytes: costBytes * len(batch) / len(transactions), addedHeight: m.height,
-		}
+	batches := m.splitExcerpts(m.filterExcerptReplays(excerpts, nextHeight), transitOffsetBytes)
+	for _, batch := range batches {
+		added := &transitBatch{excerpts: batch, costBytes: costBytes / len(batches), addedHeight: m.height}
 		m.transitBytes += added.costBytes
 		m.transitBatches = append(m.transitBatches, added)
 	}
@@ -89,7 +88,7 @@ func (m *Mempool) pruneTransit(included [][]byte) (includedBytes int) {
 	// wasSent has a key for each pending transaction.
 	wasSent := map[string]bool{}
 	for _, batch := range m.transitBatches {
-		for _, transaction := range batch.transactions {
+		for _, transaction := range joinTransactions(batch.excerpts) {
 			wasSent[newMapKey(transaction)] = wasSent[string(transaction)] || len(batch.recipients) > 0
 		}
 	}
@@ -100,11 +99,11 @@ func (m *Mempool) pruneTransit(included [][]byte) (includedBytes int) {
 		delete(wasSent, newMapKey(transaction))
 	}
 	m.transitBatches = slices.DeleteFunc(m.transitBatches, func(batch *transitBatch) bool {
-		batch.transactions = slices.DeleteFunc(batch.transactions, func(transaction []byte) bool {
+		batch.excerpts = filterExcerpts(batch.excerpts, func(transaction []byte) bool {
 			_, isPending := wasSent[string(transaction)]
 			return !isPending
 		})
-		isFinished := len(batch.transactions) == 0 || m.height-batch.addedHeight >= transitLifetimeBlocks
+		isFinished := len(joinTransactions(batch.excerpts)) == 0 || m.height-batch.addedHeight >= transitLifetimeBlocks
 		if isFinished {
 			m.transitBytes -= batch.costBytes
 		}
@@ -115,10 +114,10 @@ func (m *Mempool) pruneTransit(included [][]byte) (includedBytes int) {
 
 // assignTransit returns what each proposer is due. A batch that was late goes to two, because it may be late for
 // the first again. So does any batch of an application whose CheckTx must see all in order.
-func (m *Mempool) assignTransit(nextProposers, targetProposers []chain.Address) map[chain.Address][][]byte {
+func (m *Mempool) assignTransit(nextProposers, targetProposers []chain.Address) map[chain.Address][]stream.Excerpt {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	assigned := map[chain.Address][][]byte{}
+	assigned := map[chain.Address][]stream.Excerpt{}
 	shareBytes := int(resendGrowth*float64(m.includedBytes)) + transitOffsetBytes
 	isLimited := m.detectStall() || m.checker != nil && m.isChainFull()
 	for _, batch := range m.transitBatches {
@@ -130,8 +129,8 @@ func (m *Mempool) assignTransit(nextProposers, targetProposers []chain.Address) 
 			isAffordable := !isLimited || m.sentBytes[proposer] < shareBytes
 			if isAffordable && !slices.Contains(batch.recipients, proposer) {
 				batch.recipients = append(batch.recipients, proposer)
-				assigned[proposer] = append(assigned[proposer], batch.transactions...)
-				m.sentBytes[proposer] += sumSizes(batch.transactions)
+				assigned[proposer] = append(assigned[proposer], batch.excerpts...)
+				m.sentBytes[proposer] += sumSizes(joinTransactions(batch.excerpts))
 			}
 		}
 	}

@@ -57,9 +57,6 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	if m.backups.origins[orphanOrigin] != nil {
 		sendSignal(m.orphanSignal)
 	}
-	if isCurrent && m.height%compactionIntervalBlocks == 0 {
-		sendSignal(m.compactionSignal)
-	}
 	m.blockInterval = state.Params.BlockInterval()
 	wasStalled := m.detectStall()
 	m.stallTime = time.Now().Add(m.blockInterval + stallMargin)
@@ -71,10 +68,11 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	m.refreshNonces()
 	m.pruneTransit(committed)
 	blockBytes, localBytes := m.removeCommitted(committed)
-	m.advanceOrdering(committed, isSkip)
+	m.receiver.ExpireBelow(m.height - remoteLifetimeBlocks)
 	m.dropObsolete(missedBlocks)
 	m.dropInvalid()
 	m.compactEntries()
+	m.advanceLog(isCurrent)
 	m.logDrops()
 	m.releaseBackups()
 	m.recordBlock(blockBytes, localBytes, m.maxBlockBytes)
@@ -154,14 +152,13 @@ func (m *Mempool) dropObsolete(missedBlocks int64) {
 			pending.executableHeight += missedBlocks
 		}
 		if pending.holder != nil && m.height-pending.backupHeight > localLifetimeBlocks {
-			pending.holder = nil
+			pending.holder, m.streamHolder = nil, nil
 			sendSignal(m.replication.repairSignal)
 		}
-		pending.predecessor = skipRemoved(pending.predecessor)
 		switch age := m.height - pending.addedHeight; {
 		case pending.isRemoved:
-		case !pending.isLocal && (age > remoteLifetimeBlocks || m.lacksPredecessor(pending.transaction)):
-			m.expireRemote(pending)
+		case !pending.isLocal && m.hasExpired(pending.addedHeight):
+			m.removeEntry(pending)
 		case pending.isNonceUsed:
 			m.dropEntry(pending, DropNonceUsed, "the sender's next nonce is higher")
 		case pending.gas > m.maxBlockGas || m.checkSize(pending.transaction, sourcePeer) != nil:

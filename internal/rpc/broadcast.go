@@ -127,7 +127,7 @@ func (s *Server) submitTransaction(
 func isUnavailable(err error) bool {
 	causes := []error{
 		mempool.ErrFull, mempool.ErrCongested, mempool.ErrBusy, mempool.ErrNoPeers, mempool.ErrNoBackup,
-		mempool.ErrMissingBlocks, context.DeadlineExceeded,
+		mempool.ErrNotSaved, mempool.ErrMissingBlocks, context.DeadlineExceeded,
 	}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }

@@ -100,9 +100,10 @@ func startNodeOfChain(
 	hosts := p2ptest.NewHosts(t, 2)
 	host, mempoolOptions := hosts[0], mempool.Options{
 		Config: mempool.DefaultConfig(), Application: application, Logger: logger, IsCurrent: func() bool { return true },
-		GetUpcomingProposers: func(int) []chain.Address { return nil }, Blocks: node.store,
+		GetUpcomingProposers: func(int) []chain.Address { return nil }, Blocks: node.store, FS: vfs.NewMem(),
 	}
 	node.mempool = mempool.New(host, mempoolOptions)
+	mempoolOptions.FS = vfs.NewMem()
 	mempool.New(hosts[1], mempoolOptions)
 	node.stopPeer = p2ptest.Start(t, hosts...)[1]
 	genesisHash, err := node.Genesis.Hash()

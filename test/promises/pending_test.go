@@ -217,8 +217,11 @@ func TestPostponedTakeoverSurvivesTheHoldersCrash(t *testing.T) {
 	holder, err := run.network.SelectMembers([]string{"node:2"})
 	require.NoError(t, err)
 	shell.WaitUntil(t, "the holder saves the last copy", func() bool {
-		saved, _ := os.ReadFile(filepath.Join(holder[0].Home, "data", "mempool"))
-		return bytes.Contains(saved, waiting)
+		paths, _ := filepath.Glob(filepath.Join(holder[0].Home, "data", "stream", "*"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			saved, _ := os.ReadFile(path)
+			return bytes.Contains(saved, waiting)
+		})
 	})
 	run.applyFault(scenario.Kill, "node:2")()
 	restartOrigin()

@@ -3,7 +3,6 @@
 package promises_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
-	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 func (run *run) pauseSigner(validator int) (resume func()) {
@@ -49,7 +47,7 @@ func (run *run) killPeersAndRemoveTheirPools() (restart func()) {
 	peers, err := run.network.SelectMembers([]string{"node:2-4"})
 	require.NoError(run.t, err)
 	for _, peer := range peers {
-		require.NoError(run.t, os.RemoveAll(filepath.Join(peer.Home, "data", "mempool")))
+		require.NoError(run.t, os.RemoveAll(filepath.Join(peer.Home, "data", "stream")))
 	}
 	return restart
 }
@@ -81,12 +79,6 @@ func TestAcceptedTransactionsExecuteOnceAfterASnapshot(t *testing.T) {
 	application.isRefusing.Store(true)
 	run.submitUntilAccepted(run.nodes[0], paid, pending)
 	restartPeers := run.killPeersAndRemoveTheirPools()
-	origins, err := run.network.SelectMembers([]string{"node:1"})
-	require.NoError(t, err)
-	shell.WaitUntil(t, "the origin saves the last copy", func() bool {
-		saved, _ := os.ReadFile(filepath.Join(origins[0].Home, "data", "mempool"))
-		return bytes.Contains(saved, pending)
-	})
 	restartOrigin := run.applyFault(scenario.Kill, "node:1")
 	application.isRefusing.Store(false)
 	restartPeers()

@@ -38,9 +38,9 @@ type Batch struct {
 	IsRelease   bool         `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
 	HashRequest *HashRequest `protobuf:"bytes,8,opt,name=hash_request,json=hashRequest,proto3" json:"hash_request,omitempty"`
 	HashReply   *HashReply   `protobuf:"bytes,9,opt,name=hash_reply,json=hashReply,proto3" json:"hash_reply,omitempty"`
-	// For an application without nonces, 8 bytes for each transaction: the start of the hash of the pending one that its
-	// origin accepted before it, or zeros.
-	Predecessors  []byte `protobuf:"bytes,10,opt,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// For an application without nonces, 44 bytes for each stream.Excerpt among the transactions: its ID, its predecessor's
+	// ID, and its big-endian number of transactions.
+	Links         []byte `protobuf:"bytes,11,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,9 +138,9 @@ func (x *Batch) GetHashReply() *HashReply {
 	return nil
 }
 
-func (x *Batch) GetPredecessors() []byte {
+func (x *Batch) GetLinks() []byte {
 	if x != nil {
-		return x.Predecessors
+		return x.Links
 	}
 	return nil
 }
@@ -278,14 +278,14 @@ func (x *HashReply) GetIsPartial() bool {
 	return false
 }
 
-// SavedBatch is a record of the file of pending transactions.
+// SavedBatch is a record of the file in which release 0.3.0 kept pending transactions.
 type SavedBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// No block up to this height holds the transactions.
 	Height       int64    `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Transactions [][]byte `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// For a single transaction of a peer: its entry of Batch.predecessors.
+	// For a single transaction of a peer: the first 8 bytes of the hash of the pending one before it, or zeros.
 	Predecessor   []byte `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -405,7 +405,7 @@ var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xb3\x03\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xab\x03\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
@@ -418,9 +418,9 @@ const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"is_release\x18\a \x01(\bR\tisRelease\x12@\n" +
 	"\fhash_request\x18\b \x01(\v2\x1d.haltsafe.mempool.HashRequestR\vhashRequest\x12:\n" +
 	"\n" +
-	"hash_reply\x18\t \x01(\v2\x1b.haltsafe.mempool.HashReplyR\thashReply\x12\"\n" +
-	"\fpredecessors\x18\n" +
-	" \x01(\fR\fpredecessors\"w\n" +
+	"hash_reply\x18\t \x01(\v2\x1b.haltsafe.mempool.HashReplyR\thashReply\x12\x14\n" +
+	"\x05links\x18\v \x01(\fR\x05linksJ\x04\b\n" +
+	"\x10\v\"w\n" +
 	"\vHashRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x03R\vfirstHeight\x12\x1d\n" +

@@ -48,12 +48,12 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Predecessors) > 0 {
-		i -= len(m.Predecessors)
-		copy(dAtA[i:], m.Predecessors)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Predecessors)))
+	if len(m.Links) > 0 {
+		i -= len(m.Links)
+		copy(dAtA[i:], m.Links)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Links)))
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x5a
 	}
 	if m.HashReply != nil {
 		size, err := m.HashReply.MarshalToSizedBufferVT(dAtA[:i])
@@ -395,7 +395,7 @@ func (m *Batch) SizeVT() (n int) {
 		l = m.HashReply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Predecessors)
+	l = len(m.Links)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -768,9 +768,9 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
+		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -797,9 +797,9 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Predecessors = append(m.Predecessors[:0], dAtA[iNdEx:postIndex]...)
-			if m.Predecessors == nil {
-				m.Predecessors = []byte{}
+			m.Links = append(m.Links[:0], dAtA[iNdEx:postIndex]...)
+			if m.Links == nil {
+				m.Links = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -1595,9 +1595,9 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
+		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1624,7 +1624,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Predecessors = dAtA[iNdEx:postIndex]
+			m.Links = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,101 @@
+package streamlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+)
+
+// A segment is a series of frames: the length and the CRC-32 of a body, both big-endian, and then that body. Unlike
+// Pebble's record format, this lets a reader continue after a damaged body. The first byte of a body is its kind, and
+// each number in it is a uvarint.
+const (
+	frameHeaderBytes = 8
+	// kindAdditions is followed by records: key, height, length and transaction.
+	kindAdditions = 1
+	// kindProgress ends each write. It is followed by a height, which applies to the remaining records of the same
+	// segment, and by the removed keys.
+	kindProgress = 2
+	// targetFrameBytes bounds what one damaged byte loses.
+	targetFrameBytes = 32 << 10
+)
+
+var errUnknownFormat = errors.New(
+	"unknown format; run a newer release, or delete the file and send its transactions again")
+
+// AppendFrame appends a frame with body, which must not be empty.
+func AppendFrame(content, body []byte) []byte {
+	content = binary.BigEndian.AppendUint32(content, uint32(len(body)))
+	return append(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(body)), body...)
+}
+
+// CutFrame returns a nil body if content does not start with a valid frame. The remainder is then empty, unless the
+// stated length leads further.
+func CutFrame(content []byte) (body, remainder []byte) {
+	if len(content) < frameHeaderBytes {
+		return nil, nil
+	}
+	size, body := int(binary.BigEndian.Uint32(content)), content[frameHeaderBytes:]
+	if size == 0 || size > len(body) {
+		return nil, nil
+	}
+	if crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(content[4:]) {
+		return nil, body[size:]
+	}
+	return body[:size], body[size:]
+}
+
+// changes is the content of one write, or of one frame.
+type changes struct {
+	added       []Record
+	removedKeys []Key
+	height      int64
+}
+
+// encode puts the removals last, so that an interrupted write loses no transaction that has moved to a new key.
+func (c changes) encode() (content []byte) {
+	body := []byte{kindAdditions}
+	for index, added := range c.added {
+		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(added.Key)), uint64(added.Height))
+		body = append(binary.AppendUvarint(body, uint64(len(added.Transaction))), added.Transaction...)
+		if len(body) >= targetFrameBytes || index == len(c.added)-1 {
+			content, body = AppendFrame(content, body), body[:1]
+		}
+	}
+	body = binary.AppendUvarint(append(body[:0], kindProgress), uint64(c.height))
+	for _, key := range c.removedKeys {
+		body = binary.AppendUvarint(body, uint64(key))
+	}
+	return AppendFrame(content, body)
+}
+
+func decodeChanges(body []byte) (decoded changes, err error) {
+	kind, remainder := body[0], body[1:]
+	cutNumber := func() uint64 {
+		value, size := binary.Uvarint(remainder)
+		if size <= 0 {
+			size, err = len(remainder), errUnknownFormat
+		}
+		remainder = remainder[size:]
+		return value
+	}
+	switch kind {
+	case kindAdditions:
+		for len(remainder) > 0 {
+			key, height, size := Key(cutNumber()), int64(cutNumber()), cutNumber()
+			if size > uint64(len(remainder)) {
+				return changes{}, errUnknownFormat
+			}
+			decoded.added = append(decoded.added, Record{key, height, append([]byte{}, remainder[:size]...)})
+			remainder = remainder[size:]
+		}
+	case kindProgress:
+		decoded.height = int64(cutNumber())
+		for len(remainder) > 0 {
+			decoded.removedKeys = append(decoded.removedKeys, Key(cutNumber()))
+		}
+	default:
+		err = errUnknownFormat
+	}
+	return decoded, err
+}
