@@ -124,7 +124,7 @@ func TestStakeOfASetFrozenUnderTheFirstRulesStaysBonded(t *testing.T) {
 	require.EqualValues(t, 700, network.state.sums.unbonding)
 }
 
-// The engine commits only a key's earliest offense, which the offender can sign afterwards.
+// The offender can sign an earlier offense afterwards, and have it committed first.
 func TestEarlierOffenseDoesNotShieldStakeOfALaterOne(t *testing.T) {
 	network := startChain(t, vfs.NewMem(), newTestGenesis())
 	require.Zero(t, network.execute(0, transaction.KindDelegate, 0, 99_000))
@@ -132,6 +132,9 @@ func TestEarlierOffenseDoesNotShieldStakeOfALaterOne(t *testing.T) {
 	require.EqualValues(t, 1000, network.powers[3][getAddress(0)])
 	network.finalizeBlock()
 	network.addEvidence(0, 1)
+	network.finalizeBlock()
+	require.EqualValues(t, 50, network.state.Burned)
+	network.addEvidence(0, 3)
 	network.finalizeBlock()
 	require.EqualValues(t, 5000, network.state.Burned)
 }

@@ -92,7 +92,7 @@ func TestRestoreOnlyAnAuthenticSnapshot(t *testing.T) {
 	target := startChain(t, targetFS, genesis)
 	commitBlocks(t, target, 7)
 	snapshot := listSnapshots(t, source.Application)[1]
-	require.EqualValues(t, 5, snapshot.Chunks)
+	require.EqualValues(t, 7, snapshot.Chunks)
 	require.Equal(t, abcitypes.ResponseOfferSnapshot_REJECT, offerSnapshot(t, target.Application, snapshot, hashes[9]))
 	require.Equal(t, abcitypes.ResponseOfferSnapshot_ACCEPT, offerSnapshot(t, target.Application, snapshot, hashes[8]))
 

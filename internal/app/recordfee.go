@@ -16,7 +16,7 @@ const (
 
 func (s *state) countRecords() int {
 	return s.accounts.Len() + s.validators.Len() + s.delegations.Len() + s.unbondings.Len() +
-		s.rotatedKeys.Len()
+		s.rotatedKeys.Len() + s.deposits.entries.Len()
 }
 
 // updateExcessRecords runs at the end of a block, so that the price is constant within one.
@@ -58,7 +58,7 @@ func (s *state) createsRecord(sender Address, decoded *transaction.Transaction) 
 		return !exists && decoded.Amount > 0
 	case transaction.KindDelegate:
 		_, exists := s.delegations.Get(delegationKey{sender, decoded.Target})
-		return !exists
+		return !exists || s.Rules >= chain.RulesV4 // It adds a deposit.
 	case transaction.KindUndelegate:
 		// The unbonding of a whole delegation replaces its record, so no price can lock stake in.
 		existing, _ := s.delegations.Get(delegationKey{sender, decoded.Target})

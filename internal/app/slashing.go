@@ -16,7 +16,8 @@ const (
 	// maxSlashedRecords bounds the delegations and unbondings that one block slashes. Each has events, and a
 	// block's results must fit one stored record and one message.
 	maxSlashedRecords = 50_000
-	// notPunished is the PunishedHeight of a validator's first slash, which alone reaches its delegations.
+	// notPunished is the PunishedHeight of a validator's first slash, and of each slash of an offenseRecord. Only
+	// those reach delegations.
 	notPunished = math.MaxInt64
 )
 
@@ -36,31 +37,51 @@ type pendingSlash struct {
 }
 
 // slashOffenders burns a fraction of the stake behind each offender and tombstones it. Further evidence reaches only
-// unbonding stake that voted at no offense punished so far.
+// stake that has not been slashed.
 func (s *state) slashOffenders(misbehaviors []abcitypes.Misbehavior) {
 	for _, misbehavior := range misbehaviors {
 		address, offender, found := s.getValidator(misbehavior.Validator.Address)
-		key := slashKey{address, notPunished}
-		if offender.Tombstoned {
-			key.PunishedHeight, _ = s.offenseHeights.Get(address)
-		}
-		if !found || misbehavior.Height >= key.PunishedHeight || key.PunishedHeight == 0 {
+		if !found {
 			continue
 		}
-		slash := pendingSlash{
-			OffenseHeight: misbehavior.Height, NextSequence: s.FirstUnbonding, EndSequence: s.NextUnbonding,
-			HasDelegations: !offender.Tombstoned,
+		isFirstOffense := !offender.Tombstoned
+		if isFirstOffense {
+			offender.Jailed, offender.Tombstoned, s.isPowerStale = true, true, true
+			s.validators.Put(address, offender)
 		}
-		offender.Jailed, offender.Tombstoned, s.isPowerStale = true, true, true
-		s.validators.Put(address, offender)
-		if s.Rules < chain.RulesV3 {
-			s.continueSlash(key, slash, math.MaxInt)
-			continue
+		if _, hasRecord := s.offenses.Get(address); hasRecord || isFirstOffense && s.Rules >= chain.RulesV4 {
+			s.reportOffense(address, misbehavior.Height)
+		} else {
+			s.reportOffenseV3(address, misbehavior.Height, isFirstOffense)
 		}
-		s.offenseHeights.Put(address, misbehavior.Height)
-		s.pendingSlashes.Put(key, slash)
 	}
 	s.continueSlashes(maxSlashedRecords)
+}
+
+// reportOffenseV3 serves a validator whose first slash precedes rules version 4, and so has reached all later stake.
+func (s *state) reportOffenseV3(address Address, height int64, isFirstOffense bool) {
+	key := slashKey{address, notPunished}
+	if !isFirstOffense {
+		key.PunishedHeight, _ = s.offenseHeights.Get(address)
+	}
+	if height >= key.PunishedHeight || key.PunishedHeight == 0 {
+		return
+	}
+	s.isPowerStale = true
+	slash := s.newPendingSlash(height, isFirstOffense)
+	if s.Rules < chain.RulesV3 {
+		s.continueSlash(key, slash, math.MaxInt)
+		return
+	}
+	s.offenseHeights.Put(address, height)
+	s.pendingSlashes.Put(key, slash)
+}
+
+func (s *state) newPendingSlash(offenseHeight int64, hasDelegations bool) pendingSlash {
+	return pendingSlash{
+		OffenseHeight: offenseHeight, NextSequence: s.FirstUnbonding, EndSequence: s.NextUnbonding,
+		HasDelegations: hasDelegations,
+	}
 }
 
 func (s *state) continueSlashes(budget int) {
@@ -74,15 +95,15 @@ func (s *state) continueSlashes(budget int) {
 
 // continueSlash slashes at most budget records, and returns the rest of the budget.
 func (s *state) continueSlash(key slashKey, slash pendingSlash, budget int) int {
-	initialBurned := s.Burned
+	initialBurned, scope := s.Burned, s.getSlashScope(key, slash)
 	if slash.HasDelegations {
-		budget -= s.slashDelegations(key.Validator, &slash, budget)
+		budget -= s.slashDelegations(key.Validator, scope, &slash, budget)
 	}
-	budget -= s.slashUnbondings(key, &slash, budget)
+	budget -= s.slashUnbondings(key.Validator, scope, &slash, budget)
 	if slash.HasDelegations || slash.NextSequence < slash.EndSequence {
 		s.pendingSlashes.Put(key, slash)
 	} else {
-		s.pendingSlashes.Remove(key)
+		s.completeSlash(key)
 	}
 	s.events.addEvent("slash",
 		newAddressAttribute(AttributeValidator, key.Validator), newNumberAttribute("burned", s.Burned-initialBurned))
@@ -93,7 +114,7 @@ func (s *state) computePenalty(stake uint64) uint64 {
 	return takeFraction(stake, s.Params.SlashBasisPoints, transaction.BasisPointsPerUnit)
 }
 
-func (s *state) slashDelegations(address Address, slash *pendingSlash, limit int) (recordCount int) {
+func (s *state) slashDelegations(address Address, scope slashScope, slash *pendingSlash, limit int) (recordCount int) {
 	// Collected first: a 100% penalty deletes records, which reorders the table.
 	var keys []delegationKey
 	for position := range s.delegations.Len() {
@@ -108,7 +129,7 @@ func (s *state) slashDelegations(address Address, slash *pendingSlash, limit int
 	offender, _ := s.validators.Get(address)
 	for _, key := range keys {
 		existing, _ := s.delegations.Get(key)
-		penalty := s.computePenalty(existing.Stake)
+		penalty := s.computePenalty(s.takeLiableStake(scope, newDelegationID(key), existing.Stake, math.MaxInt64))
 		s.changeDelegation(key, &offender, 0, penalty)
 		s.events.addStakeMovement("slash_delegation", AttributeDelegator, key, penalty)
 		s.Burned += penalty
@@ -121,26 +142,25 @@ func (p *pendingSlash) hasDelegator(delegator Address) bool {
 	return p.HasDelegations && bytes.Compare(delegator[:], p.NextDelegator[:]) >= 0
 }
 
-// slashUnbondings penalizes the unbonding stake that still voted at the offense, but not at key.PunishedHeight.
-func (s *state) slashUnbondings(key slashKey, slash *pendingSlash, limit int) (recordCount int) {
+func (s *state) slashUnbondings(address Address, scope slashScope, slash *pendingSlash, limit int) (recordCount int) {
 	for ; slash.NextSequence < slash.EndSequence && recordCount < limit; slash.NextSequence++ {
 		position, found := s.unbondings.Find(binary.BigEndian.AppendUint64(nil, slash.NextSequence))
-		if !found || !matchValidator(s.unbondings.Value(position), key.Validator) {
+		if !found || !matchValidator(s.unbondings.Value(position), address) {
 			continue
 		}
 		recordCount++
-		entry, _ := s.unbondings.Get(slash.NextSequence)
-		exitHeight := s.getPowerRemovalHeight(entry) + validatorUpdateDelay
-		if slash.OffenseHeight < exitHeight && exitHeight <= key.PunishedHeight {
-			s.slashUnbonding(slash.NextSequence)
-		}
+		s.slashUnbonding(scope, slash.NextSequence)
 	}
 	return recordCount
 }
 
-func (s *state) slashUnbonding(sequence uint64) {
+func (s *state) slashUnbonding(scope slashScope, sequence uint64) {
 	entry, _ := s.unbondings.Get(sequence)
-	penalty := s.computePenalty(entry.Amount)
+	exitHeight := s.getPowerRemovalHeight(entry) + validatorUpdateDelay
+	penalty := s.computePenalty(s.takeLiableStake(scope, newUnbondingID(sequence), entry.Amount, exitHeight))
+	if penalty == 0 {
+		return
+	}
 	entry.Amount -= penalty
 	s.sums.unbonding -= penalty
 	s.Burned += penalty
@@ -148,12 +168,18 @@ func (s *state) slashUnbonding(sequence uint64) {
 	s.events.addStakeMovement("slash_unbonding", AttributeDelegator, entry.Key, penalty)
 }
 
-func (s *state) isDelegationAwaitingSlash(key delegationKey) bool {
-	slash, _ := s.pendingSlashes.Get(slashKey{key.Validator, notPunished})
-	return slash.hasDelegator(key.Delegator)
+// applyPendingSlash slashes the new unbonding with sequence if a pending slash has yet to reach its delegation, source.
+func (s *state) applyPendingSlash(source delegationKey, sequence uint64) {
+	key := slashKey{source.Validator, notPunished}
+	if slash, _ := s.pendingSlashes.Get(key); slash.hasDelegator(source.Delegator) {
+		s.slashUnbonding(s.getSlashScope(key, slash), sequence)
+	}
 }
 
 func (s *state) isUnbondingAwaitingSlash(sequence uint64, address Address) bool {
+	if record, _ := s.offenses.Get(address); record.Pending != record.Reported {
+		return true
+	}
 	for _, slash := range s.pendingSlashes.Select(func(key, _ []byte) bool { return Address(key) == address }) {
 		if slash.NextSequence <= sequence && sequence < slash.EndSequence {
 			return true

@@ -39,8 +39,8 @@ type validatorStatus struct {
 
 type delegationKey struct{ Delegator, Validator Address }
 
-// delegation holds an amount instead of shares: a validator is slashed at most
-// once, so its delegations are simply rewritten then.
+// delegation holds an amount instead of shares: stake is slashed at most
+// once, so delegations are simply rewritten then.
 type delegation struct {
 	Stake uint64
 	// RewardIndex is the validator's index when rewards were last paid.
@@ -137,12 +137,12 @@ func (s *state) applyStaking(sender Address, decoded *transaction.Transaction) {
 	switch decoded.Kind {
 	case transaction.KindCreateValidator, transaction.KindDelegate:
 		s.changeDelegation(key, &target, decoded.Amount, 0)
+		s.recordDeposit(key, decoded.Amount)
 	case transaction.KindUndelegate:
 		s.changeDelegation(key, &target, 0, decoded.Amount)
 		s.enqueueUnbonding(unbonding{Key: key, Amount: decoded.Amount, StartHeight: s.Height})
-		if s.isDelegationAwaitingSlash(key) {
-			s.slashUnbonding(s.NextUnbonding - 1)
-		}
+		s.deposits.moveNewest(newDelegationID(key), newUnbondingID(s.NextUnbonding-1), decoded.Amount)
+		s.applyPendingSlash(key, s.NextUnbonding-1)
 	case transaction.KindWithdrawRewards:
 		s.changeDelegation(key, &target, 0, 0)
 		if sender == target.Owner {
@@ -165,6 +165,14 @@ func (s *state) applyStaking(sender Address, decoded *transaction.Transaction) {
 		panic("applyStaking called with a transfer")
 	}
 	s.validators.Put(key.Validator, target)
+}
+
+// recordDeposit notes when amount starts to vote, and forgets the deposits of key that no punishable offense precedes.
+func (s *state) recordDeposit(key delegationKey, amount uint64) {
+	if s.Rules >= chain.RulesV4 {
+		s.deposits.removeThrough(newDelegationID(key), s.Height-s.Params.UnbondingBlocks)
+		s.deposits.appendDeposit(newDelegationID(key), deposit{s.Height + validatorUpdateDelay, amount})
+	}
 }
 
 // changeDelegation pays a delegation's rewards, then adds and removes stake.

@@ -172,6 +172,7 @@ func requireInvariants(t require.TestingT, checked *state) {
 	require.Equal(t, sum(checked.TotalSupply), sum(holdings...))
 	require.Equal(t, checked.computeTableSums(), checked.sums)
 	require.LessOrEqual(t, owed, checked.UnclaimedRewards)
+	requireOffenseInvariants(t, checked)
 }
 
 func TestConserveSupplyAndStake(t *testing.T) {

@@ -27,9 +27,12 @@ type state struct {
 	// would count as offline, so it never gets power again.
 	exclusiveTrials table.Typed[Address, bool]
 	entryBudgets    table.Typed[Address, int64]
-	// offenseHeights holds the earliest offense for which a validator was slashed.
+	// offenseHeights holds the earliest offense of each validator that was first slashed under rules version 3.
 	offenseHeights table.Typed[Address, int64]
 	pendingSlashes table.Typed[slashKey, pendingSlash]
+	// offenses holds the validators that were first slashed under later rules.
+	offenses table.Typed[Address, offenseRecord]
+	deposits depositQueues
 
 	sums tableSums
 	// isPowerStale is set within a block that changed a stake or a jail status.
@@ -53,6 +56,8 @@ func newState(header stateHeader) *state {
 		entryBudgets:    table.NewTyped[Address, int64](),
 		offenseHeights:  table.NewTyped[Address, int64](),
 		pendingSlashes:  table.NewTyped[slashKey, pendingSlash](),
+		offenses:        table.NewTyped[Address, offenseRecord](),
+		deposits:        newDepositQueues(),
 	}
 }
 
@@ -64,6 +69,9 @@ func (s *state) listTables() []*table.Table {
 	if s.Rules >= chain.RulesV3 {
 		tables = append(tables, s.exclusiveTrials.Table, s.entryBudgets.Table, s.offenseHeights.Table,
 			s.pendingSlashes.Table)
+	}
+	if s.Rules >= chain.RulesV4 {
+		tables = append(tables, s.offenses.Table, s.deposits.entries.Table, s.deposits.ranges.Table)
 	}
 	return append(tables, s.accounts)
 }

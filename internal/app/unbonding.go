@@ -42,6 +42,7 @@ func (s *state) completeUnbondings() {
 		s.credit(entry.Key.Delegator, entry.Amount)
 		s.events.addStakeMovement("complete_unbonding", AttributeRecipient, entry.Key, entry.Amount)
 		s.unbondings.Remove(s.FirstUnbonding)
+		s.deposits.removeQueue(newUnbondingID(s.FirstUnbonding))
 		s.sums.unbonding -= entry.Amount
 	}
 }
@@ -77,6 +78,7 @@ func (s *state) restartUnbonding(sequence uint64, entry unbonding) {
 	// Earlier rules restart all later entries too, so the queue stays ordered without a move.
 	if s.Rules >= chain.RulesV3 {
 		s.unbondings.Remove(sequence)
+		s.deposits.moveNewest(newUnbondingID(sequence), newUnbondingID(s.NextUnbonding), entry.Amount)
 		sequence = s.NextUnbonding
 		s.NextUnbonding++
 	}

@@ -78,8 +78,8 @@ func (s *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error
 	case !found:
 		return subject, fmt.Errorf("evidence names %v, which was not a validator at height %d", address, height)
 	case subject.OffenseHeight <= height && height <= subject.PunishedHeight:
-		return subject, fmt.Errorf("%w: %v was punished for offences up to height %d", ErrStaleEvidence, address,
-			subject.PunishedHeight)
+		return subject, fmt.Errorf("%w: %v was punished for offences from height %d to %d", ErrStaleEvidence, address,
+			subject.OffenseHeight, subject.PunishedHeight)
 	}
 	return subject, nil
 }

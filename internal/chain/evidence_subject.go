@@ -16,7 +16,8 @@ type EvidenceSubject struct {
 	Validator
 	// LastActiveHeight is the height at which the key left the set or was last punished.
 	LastActiveHeight int64
-	// PunishedHeight is the highest height whose offences a committed block has already covered.
+	// PunishedHeight is the highest height whose offences a committed block has already covered: that of the latest
+	// offence, or before RulesV4 the height below the block with the evidence.
 	PunishedHeight int64
 	// OffenseHeight is the lowest such height. An earlier offence may have had stake that has left since.
 	OffenseHeight int64
@@ -70,10 +71,16 @@ func (s *State) advanceEvidenceSubjects(evidence []*Evidence) []EvidenceSubject 
 	}
 	for _, item := range evidence {
 		subject := refreshSubject(GetOffender(item))
+		if updated, found := subjects[subject.Address]; found {
+			subject.OffenseHeight, subject.PunishedHeight = updated.OffenseHeight, updated.PunishedHeight
+		}
 		if s.Rules >= RulesV3 && (subject.PunishedHeight == 0 || item.Height() < subject.OffenseHeight) {
 			subject.OffenseHeight = item.Height()
 		}
-		subject.PunishedHeight = s.Height
+		subject.PunishedHeight = max(subject.PunishedHeight, item.Height())
+		if s.Rules < RulesV4 {
+			subject.PunishedHeight = s.Height
+		}
 		subjects[subject.Address] = subject
 	}
 	return slices.SortedFunc(maps.Values(subjects), func(a, b EvidenceSubject) int {

@@ -121,21 +121,25 @@ func TestReturnDoesNotAcquitAnOffenseUnderTheFirstRules(t *testing.T) {
 	require.ErrorContains(t, err, "was not a validator")
 }
 
-func TestEarlierOffenseStaysPunishable(t *testing.T) {
-	state, err := chaintest.NewChain(100, 300).Genesis.NewState()
-	require.NoError(t, err)
-	offender := state.Validators.At(1)
-	for range 8 {
-		state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
-	}
-	for _, punishedHeight := range []int64{6, 3} {
-		block := &chain.Block{Evidence: []*chain.Evidence{newUnsignedEvidence(offender, punishedHeight)}}
-		state, err = state.Advance(block, state.LastBlockID, &abci.ResponseFinalizeBlock{}, chain.Hash{})
+func TestOffenseOutsideThePunishedRangeStaysPunishable(t *testing.T) {
+	for _, rules := range []chain.RulesVersion{chain.RulesV3, chain.RulesV4} {
+		state, err := chaintest.NewChain(100, 300).Genesis.NewState()
 		require.NoError(t, err)
-		state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
-		for height := int64(1); height <= 8; height++ {
-			_, err := state.CheckEvidenceSubject(newUnsignedEvidence(offender, height))
-			require.Equal(t, height < punishedHeight, err == nil, "height %d: %v", height, err)
+		state.Rules = rules
+		offender := state.Validators.At(1)
+		for range 8 {
+			state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
+		}
+		for _, punishedHeight := range []int64{6, 3} {
+			block := &chain.Block{Evidence: []*chain.Evidence{newUnsignedEvidence(offender, punishedHeight)}}
+			state, err = state.Advance(block, state.LastBlockID, &abci.ResponseFinalizeBlock{}, chain.Hash{})
+			require.NoError(t, err)
+			state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
+			for height := int64(1); height <= 8; height++ {
+				_, err := state.CheckEvidenceSubject(newUnsignedEvidence(offender, height))
+				require.Equal(t, height < punishedHeight || height > 6 && rules == chain.RulesV4, err == nil,
+					"rules version %d, height %d: %v", rules, height, err)
+			}
 		}
 	}
 }

@@ -3,7 +3,6 @@ package execution
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,11 +10,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// pool holds at most one verified claim and one item of evidence per key, so the validator set bounds it.
+// pool holds at most one verified claim and one offenseList per key, so the validator set bounds it.
 type pool struct {
 	mutex    sync.Mutex
 	claims   map[chain.PublicKey]poolEntry[*chain.Claim]
-	evidence map[chain.Address]poolEntry[*chain.Evidence]
+	evidence map[chain.Address]poolEntry[offenseList]
 	// forwardSignal asks PoolGossip to send the local entries to the upcoming proposers.
 	forwardSignal chan struct{}
 }
@@ -28,7 +27,7 @@ type poolEntry[Item any] struct {
 
 func newPool() *pool {
 	return &pool{
-		claims: map[chain.PublicKey]poolEntry[*chain.Claim]{}, evidence: map[chain.Address]poolEntry[*chain.Evidence]{},
+		claims: map[chain.PublicKey]poolEntry[*chain.Claim]{}, evidence: map[chain.Address]poolEntry[offenseList]{},
 		forwardSignal: make(chan struct{}, 1),
 	}
 }
@@ -40,7 +39,7 @@ func (e *Executor) SubmitClaim(claim *chain.Claim) error {
 }
 
 // SubmitEvidence verifies evidence, and offers it to proposers until it is committed or stale.
-// Only a key's earliest offense is kept, since its slash reaches the most stake.
+// It becomes stale also when an earlier and a later offense of its key have committed.
 func (e *Executor) SubmitEvidence(evidence *chain.Evidence) error {
 	return e.pool.addEvidence(e.State(), evidence, true)
 }
@@ -67,39 +66,6 @@ func (p *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) er
 	return nil
 }
 
-func (p *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal bool) error {
-	// Evidence.Bytes and the sign bytes of a vote panic for a time that protobuf cannot represent.
-	if _, err := evidence.ToProto().Marshal(); err != nil {
-		return fmt.Errorf("malformed evidence: %w", err)
-	}
-	if err := state.VerifyEvidence(evidence); err != nil {
-		return err
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	offender := chain.GetOffender(evidence)
-	known, found := p.evidence[offender]
-	if !found || evidence.Height() < known.item.Height() || (isLocal && !known.isLocal) {
-		if found && known.item.Height() < evidence.Height() {
-			evidence = known.item
-		}
-		isLocal = isLocal || known.isLocal
-		p.evidence[offender] = poolEntry[*chain.Evidence]{evidence, isLocal}
-		if isLocal {
-			p.signalForward()
-		}
-	}
-	return nil
-}
-
-// hasEvidence reports whether the pool has an offense of the same key that is no later.
-func (p *pool) hasEvidence(evidence *chain.Evidence) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	known, found := p.evidence[chain.GetOffender(evidence)]
-	return found && known.item.Height() <= evidence.Height()
-}
-
 func (p *pool) signalForward() {
 	select {
 	case p.forwardSignal <- struct{}{}:
@@ -118,10 +84,7 @@ func (p *pool) dropCommitted(state *chain.State) {
 		_, isValidator := state.NextValidators.IndexOf(validator.Address())
 		return !isValidator
 	})
-	maps.DeleteFunc(p.evidence, func(_ chain.Address, entry poolEntry[*chain.Evidence]) bool {
-		_, err := state.CheckEvidenceSubject(entry.item)
-		return err != nil
-	})
+	p.dropStaleEvidence(state)
 	if len(p.claims)+len(p.evidence) > 0 {
 		p.signalForward()
 	}
@@ -148,14 +111,4 @@ func (p *pool) listValidClaims(state *chain.State) []*chain.Claim {
 		return claims
 	}
 	return slices.DeleteFunc(claims, func(claim *chain.Claim) bool { return state.CheckClaim(claim) != nil })
-}
-
-func (p *pool) listValidEvidence(state *chain.State) []*chain.Evidence {
-	var valid []*chain.Evidence
-	for _, evidence := range listItems(p, p.evidence, false, MaxBlockEvidence) {
-		if _, err := state.CheckEvidenceSubject(evidence); err == nil && evidence.Height() <= state.Height {
-			valid = append(valid, state.StampEvidence(evidence))
-		}
-	}
-	return valid
 }

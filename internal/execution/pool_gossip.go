@@ -64,7 +64,7 @@ func (g *PoolGossip) HandleMessage(payload []byte) error {
 			return err
 		}
 		// Every node that saw the two votes reports them.
-		if !pool.hasEvidence(evidence) {
+		if pool.needsEvidence(evidence) {
 			g.enqueueItem(func(state *chain.State) error { return pool.addEvidence(state, evidence, false) })
 		}
 	}
@@ -101,7 +101,7 @@ func (g *PoolGossip) forwardLocalItems() {
 	for _, claim := range listItems(pool, pool.claims, true, maxPoolMessageItems) {
 		message.Claims = append(message.Claims, claim.ToProto())
 	}
-	for _, evidence := range listItems(pool, pool.evidence, true, maxPoolMessageItems) {
+	for _, evidence := range pool.listLocalEvidence(maxPoolMessageItems) {
 		message.Evidence = append(message.Evidence, evidence.Bytes())
 	}
 	if len(message.Claims)+len(message.Evidence) == 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -105,26 +106,36 @@ func selectUnverified(commit, verified *chain.VoteGroup) *chain.VoteGroup {
 	return commit.Select(signers)
 }
 
+// getMaxEvidencePerKey returns how many offenses of one key a block may hold.
+func getMaxEvidencePerKey(rules chain.RulesVersion) int {
+	if rules < chain.RulesV4 {
+		return 1
+	}
+	return 2
+}
+
 func validateEvidence(state *chain.State, list []*chain.Evidence) error {
 	if count := len(limitEvidence(state, list)); count < len(list) {
 		return fmt.Errorf("block has %d items of evidence, but evidence.max_bytes allows %d", len(list), count)
 	}
-	offenders := map[chain.Address]bool{}
+	offenseHeights := map[chain.Address][]int64{}
 	for _, evidence := range list {
 		if err := state.VerifyEvidence(evidence); err != nil {
 			return err
 		}
 		offender := chain.GetOffender(evidence)
 		switch {
-		case offenders[offender]:
-			return fmt.Errorf("block has two items of evidence against %v", offender)
+		case slices.Contains(offenseHeights[offender], evidence.Height()):
+			return fmt.Errorf("block has two items of evidence against %v for height %d", offender, evidence.Height())
+		case len(offenseHeights[offender]) == getMaxEvidencePerKey(state.Rules):
+			return fmt.Errorf("block has over %d items of evidence against %v", len(offenseHeights[offender]), offender)
 		case evidence.Height() > state.Height:
 			return fmt.Errorf("evidence against %v has height %d, expected at most %d", offender, evidence.Height(),
 				state.Height)
 		case !bytes.Equal(evidence.Bytes(), state.StampEvidence(evidence).Bytes()):
 			return fmt.Errorf("evidence against %v states powers or a time that differ from the state's", offender)
 		}
-		offenders[offender] = true
+		offenseHeights[offender] = append(offenseHeights[offender], evidence.Height())
 	}
 	return nil
 }
