@@ -36,11 +36,11 @@ func startFollower(
 }
 
 // syncNode runs a year after the last block, when only a quorum of a trusted set counts.
-func syncNode(t testing.TB, node, source *executiontest.Node) {
+func syncNode(t testing.TB, node, source *executiontest.Node, otherSources ...*executiontest.Node) {
 	t.Helper()
 	syncer, peers := startFollower(t, node, func(config *Config) {
 		config.Now = func() time.Time { return source.State().LastBlockID.Timestamp().AddDate(1, 0, 0) }
-	}, source)
+	}, append(otherSources, source)...)
 	waitForState(t, syncer, source, peers...)
 }
 

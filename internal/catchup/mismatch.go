@@ -166,18 +166,18 @@ func (s *Syncer) fetchLastEntry(ctx context.Context, height int64) (*chain.State
 	}
 	s.requestStateReports(before)
 	for remaining := peerFilter(isAnyPeer); ; {
-		results, peer, err := s.fetchResults(ctx, remaining, fetched.block)
+		report, err := s.fetchResults(ctx, remaining, fetched.block)
 		if err != nil {
 			return nil, store.Entry{}, errors.New("validators with over a third of the power must be reachable")
 		}
-		entry := fetched.toEntry(results)
-		if remaining = remaining.without(peer); execution.CompleteEntry(before, &entry) != nil {
+		entry := fetched.toEntry(report.results)
+		if remaining = remaining.without(report.peer); execution.CompleteEntry(before, &entry) != nil {
 			continue
 		}
 		hash := hashState(entry.State)
-		if s.reports.addReport(validators[peer], height, hash); s.reports.isProven(hash) {
-			fetched.peer = peer
-			return before, entry, s.confirmEvents(ctx, fetched, results)
+		if s.reports.addReport(validators[report.peer], height, hash); s.reports.isProven(hash) {
+			entry.EventStatus, err = s.confirmEvents(ctx, fetched.block, report)
+			return before, entry, err
 		}
 	}
 }

@@ -114,7 +114,11 @@ func TestRepairDamageFromPeer(t *testing.T) {
 			c := newDamagedCopy(t, test.retainBlocks)
 			test.damage(c)
 			node := c.network.StartNode(t, c.options)
-			syncNode(t, node, c.source)
+			if c.options.WrapApplication == nil {
+				syncNode(t, node, c.source)
+			} else {
+				syncNode(t, node, c.source, c.source) // Events without a hash need two holders.
+			}
 			require.LessOrEqual(t, node.Store.Base(), test.maxBase)
 			c.waitForBlocks(node)
 			require.NoError(t, c.source.ApplyBlock(t.Context(), node.CommitBlock(t, c.network.NewTransfers(1)...)))

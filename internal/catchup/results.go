@@ -25,53 +25,64 @@ func (s *Syncer) fetchEntry(
 		return store.Entry{}, err
 	}
 	results, err := s.config.Store.SalvageResults(height, fetched.commit.Block)
-	if errors.Is(err, store.ErrNotFound) {
-		results, _, err = s.fetchResults(ctx, isPeer(peer), fetched.block)
-		if err == nil && !s.config.Executor.CanVerifyEvents(minRules) {
-			err = s.confirmEvents(ctx, fetched, results)
-		}
+	if !errors.Is(err, store.ErrNotFound) {
+		return fetched.toEntry(results), err
 	}
-	return fetched.toEntry(results), err
+	report, err := s.fetchResults(ctx, isPeer(peer), fetched.block)
+	entry := fetched.toEntry(report.results)
+	if err == nil && !s.config.Executor.CanVerifyEvents(minRules) {
+		entry.EventStatus, err = s.confirmEvents(ctx, fetched.block, report)
+	}
+	return entry, err
 }
 
 func (b *fetchedBlock) toEntry(results *abci.ResponseFinalizeBlock) store.Entry {
 	return store.Entry{Block: b.block, Encoded: b.encoded, Commit: b.commit, Results: results}
 }
 
-// confirmEvents sets the events of results, which no hash covers, to those that two peers and most of those asked
-// report. One peer suffices only if all others are known to lack them.
-func (s *Syncer) confirmEvents(ctx context.Context, fetched *fetchedBlock, results *abci.ResponseFinalizeBlock) error {
-	header := &fetched.block.Header
+// confirmEvents sets the events of first, which no hash covers, to those that two peers and most of those asked
+// report. If all peers but one are known to lack them, they stay unconfirmed.
+func (s *Syncer) confirmEvents(
+	ctx context.Context, block *chain.Block, first resultsReport,
+) (status store.EventStatus, err error) {
+	header := &block.Header
 	deriver, isDeriver := s.config.Application.(fastpath.EventDeriver)
 	// The recorded height of a peer may be old.
-	remaining := peerFilter(func(status *peerStatus) bool { return status.base <= header.Height })
-	counts, totalCount, selected := map[chain.Hash]int{}, 0, results
-	for candidate, peer := results, fetched.peer; ; {
-		if !isDeriver || deriver.HasAllEvents(header, candidate) {
-			hash := chain.HashEvents(candidate.Events, candidate.TxResults)
+	remaining := peerFilter(func(peer *peerStatus) bool { return peer.base <= header.Height })
+	counts, totalCount, selected := map[chain.Hash]int{}, 0, first
+	for candidate := first; ; {
+		if !candidate.lacksEvents && (!isDeriver || deriver.HasAllEvents(header, candidate.results)) {
+			hash := chain.HashEvents(candidate.results.Events, candidate.results.TxResults)
 			counts[hash]++
 			totalCount++
 			if selected = candidate; counts[hash] > max(1, totalCount/2) {
 				break
 			}
 		}
-		var err error
-		remaining = remaining.without(peer)
-		if candidate, peer, err = s.fetchResults(ctx, remaining, fetched.block); err == nil {
+		remaining = remaining.without(candidate.peer)
+		if candidate, err = s.fetchResults(ctx, remaining, block); err == nil {
 			continue
 		}
 		if totalCount > 1 {
-			return fmt.Errorf("peers report different events for height %d: %w", header.Height, errUnconfirmedEvents)
+			return status, fmt.Errorf("peers report different events for height %d: %w", header.Height, errUnconfirmedEvents)
 		}
 		if !errors.Is(err, errNoPeer) {
-			return fmt.Errorf("a second peer fails to report the events of height %d: %w", header.Height,
+			return status, fmt.Errorf("a second peer fails to report the events of height %d: %w", header.Height,
 				errUnconfirmedEvents)
+		}
+		status.IsUnconfirmed = true
+		if totalCount == 1 {
+			status.Source = selected.peer[:]
 		}
 		break
 	}
-	results.Events = selected.Events
-	for index, result := range selected.TxResults {
-		results.TxResults[index].Events = result.Events
+	first.results.Events = selected.results.Events
+	for index, result := range selected.results.TxResults {
+		// Stored results may share a pointer.
+		updated := *first.results.TxResults[index]
+		updated.Events, updated.Log, updated.Info, updated.Codespace = result.Events, result.Log, result.Info,
+			result.Codespace
+		first.results.TxResults[index] = &updated
 	}
-	return nil
+	return status, nil
 }

@@ -121,11 +121,13 @@ func TestIgnoreIncompleteEventsOfFirstRelease(t *testing.T) {
 	syncer, peers := connectEditingPeers(t, network.StartNode(t, executiontest.Options{}), source, dropEvents, keepEvents)
 	fetched, err := syncer.fetchBlock(t.Context(), isPeer(peers[0].ID()), 20)
 	require.NoError(t, err)
-	results, _, err := syncer.fetchResults(t.Context(), isPeer(peers[0].ID()), fetched.block)
+	report, err := syncer.fetchResults(t.Context(), isPeer(peers[0].ID()), fetched.block)
 	require.NoError(t, err)
 	fetched.block.Header.Version.App = chain.RulesV1.Encode()
-	require.NoError(t, syncer.confirmEvents(t.Context(), fetched, results))
-	require.NotEmpty(t, results.Events)
+	status, err := syncer.confirmEvents(t.Context(), fetched.block, report)
+	require.NoError(t, err)
+	require.NotEmpty(t, report.results.Events)
+	require.Equal(t, store.EventStatus{IsUnconfirmed: true, Source: new(peers[1].ID())[:]}, status)
 }
 
 func TestKeepOwnEventsWhenOnlyBlockIsDamaged(t *testing.T) {
@@ -200,9 +202,9 @@ func TestFetchResultsLargerThanOneResponse(t *testing.T) {
 	block := source.CommitBlock(t).Block
 	syncer, peers := startFollower(t, network.StartNode(t, executiontest.Options{}), nil, source)
 	waitForState(t, syncer, source, peers...)
-	results, _, err := syncer.fetchResults(t.Context(), isAnyPeer, block)
+	report, err := syncer.fetchResults(t.Context(), isAnyPeer, block)
 	require.NoError(t, err)
-	require.Len(t, results.Events[0].Type, maxResponseBytes)
+	require.Len(t, report.results.Events[0].Type, maxResponseBytes)
 }
 
 func TestRefuseResultsThatExpandInMemory(t *testing.T) {

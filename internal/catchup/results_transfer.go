@@ -70,20 +70,25 @@ func decodeResults(encoded []byte, transactionCount int) (*abci.ResponseFinalize
 	return results, err
 }
 
-// fetchResults returns the unverified results of block, and their sender.
-func (s *Syncer) fetchResults(
-	ctx context.Context, filter peerFilter, block *chain.Block,
-) (*abci.ResponseFinalizeBlock, p2p.ID, error) {
+// resultsReport is one peer's unverified copy of a block's results.
+type resultsReport struct {
+	results *abci.ResponseFinalizeBlock
+	peer    p2p.ID
+	// lacksEvents means that peer does not count as a holder of the events.
+	lacksEvents bool
+}
+
+func (s *Syncer) fetchResults(ctx context.Context, filter peerFilter, block *chain.Block) (resultsReport, error) {
 	var encoded []byte
 	for partIndex := range uint32(maxResultsBytes / resultsPartBytes) {
 		answer, err := s.client.fetchFromAny(ctx, filter,
 			&catchuppb.Request{Kind: catchuppb.Request_RESULTS, Height: block.Header.Height, ChunkIndex: partIndex + 1})
 		if err != nil && partIndex > 0 {
 			// This must not match errNoPeer, since other peers may hold the results.
-			return nil, p2p.ID{}, fmt.Errorf("peer sent only %d bytes of the results", len(encoded))
+			return resultsReport{}, fmt.Errorf("peer sent only %d bytes of the results", len(encoded))
 		}
 		if err != nil {
-			return nil, p2p.ID{}, err
+			return resultsReport{}, err
 		}
 		encoded, filter = append(encoded, answer.Results...), isPeer(answer.peer)
 		if !answer.HasMoreResults || len(answer.Results) != resultsPartBytes {
@@ -91,8 +96,8 @@ func (s *Syncer) fetchResults(
 			if err != nil {
 				s.rejectPeer(answer.peer, err)
 			}
-			return results, answer.peer, err
+			return resultsReport{results, answer.peer, answer.LacksEvents}, err
 		}
 	}
-	return nil, p2p.ID{}, fmt.Errorf("results of block %d exceed %d bytes", block.Header.Height, maxResultsBytes)
+	return resultsReport{}, fmt.Errorf("results of block %d exceed %d bytes", block.Header.Height, maxResultsBytes)
 }

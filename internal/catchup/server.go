@@ -175,16 +175,17 @@ func (s *server) loadStateProof(height int64) (*catchuppb.Response, error) {
 }
 
 func (s *server) loadResults(height int64, partNumber int) (*catchuppb.Response, error) {
-	results, err := s.config.Store.LoadResults(height)
+	results, lacksEvents, err := s.config.Store.LoadConfirmedResults(height)
 	if err != nil {
 		return nil, err
 	}
 	encoded, err := results.Marshal()
-	if partNumber == 0 {
-		return &catchuppb.Response{Results: encoded}, err
+	response := &catchuppb.Response{Results: encoded, LacksEvents: lacksEvents}
+	if partNumber > 0 {
+		start, end := min(len(encoded), (partNumber-1)*resultsPartBytes), min(len(encoded), partNumber*resultsPartBytes)
+		response.Results, response.HasMoreResults = encoded[start:end], end < len(encoded)
 	}
-	start, end := min(len(encoded), (partNumber-1)*resultsPartBytes), min(len(encoded), partNumber*resultsPartBytes)
-	return &catchuppb.Response{Results: encoded[start:end], HasMoreResults: end < len(encoded)}, err
+	return response, err
 }
 
 // loadLink follows the stored links, and ends with that of snapshotHeight, whose successors signed the state proof.

@@ -148,7 +148,7 @@ func (s *Syncer) GetProblem() string {
 			damage[0].FirstHeight, damage[0].LastHeight))
 	}
 	repairProblem, _ := s.repairProblem.Load().(string)
-	problems = append(problems, repairProblem, s.getLinkProblem())
+	problems = append(problems, repairProblem, s.getEventProblem(), s.getLinkProblem())
 	return strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")
 }
 
@@ -165,6 +165,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	group.Go(func() error { return s.server.serveRequests(groupContext) })
 	group.Go(func() error { return s.followPeers(groupContext) })
 	group.Go(func() error { return s.repairDamage(groupContext) })
+	group.Go(func() error { return s.confirmStoredEvents(groupContext) })
 	group.Go(func() error { return s.saveTrustedProof(groupContext) })
 	group.Go(func() error { return s.maintainLinks(groupContext) })
 	group.Go(func() error { return s.scrubStore(groupContext) })

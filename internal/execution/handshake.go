@@ -208,6 +208,7 @@ func IsSameState(first, second *chain.State) bool {
 // replayBlocks executes the stored blocks above appHeight, and compares the application hash at every height.
 func (e *Executor) replayBlocks(ctx context.Context, appHeight int64, appHash []byte) error {
 	blockStore, startTime := e.config.Store, time.Now()
+	ownEvents := blockStore.NewEventBatch()
 	for height := appHeight; ; height++ {
 		state, err := blockStore.LoadState(height)
 		if err != nil {
@@ -220,15 +221,16 @@ func (e *Executor) replayBlocks(ctx context.Context, appHeight int64, appHash []
 		if height == blockStore.Height() {
 			e.config.Logger.Info("application is at the stored height",
 				"height", height, "replayed_blocks", height-appHeight, "duration", time.Since(startTime))
-			return nil
+			return ownEvents.Flush()
 		}
-		if appHash, err = e.replayBlock(ctx, state); err != nil {
+		if appHash, err = e.replayBlock(ctx, state, ownEvents); err != nil {
 			return fmt.Errorf("replay block %d: %w", height+1, err)
 		}
 	}
 }
 
-func (e *Executor) replayBlock(ctx context.Context, state *chain.State) ([]byte, error) {
+// replayBlock executes the block after state. If its stored events are unconfirmed, the application's go to ownEvents.
+func (e *Executor) replayBlock(ctx context.Context, state *chain.State, ownEvents *store.EventBatch) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -236,13 +238,20 @@ func (e *Executor) replayBlock(ctx context.Context, state *chain.State) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	results, err := e.config.Store.LoadResults(state.Height + 1)
+	results, lacksEvents, err := e.config.Store.LoadConfirmedResults(state.Height + 1)
 	if err != nil {
 		return nil, err
 	}
 	response, err := e.finalizeBlock(ctx, state, block, id, GetResultCodes(results))
 	if err != nil {
 		return nil, err
+	}
+	if lacksEvents && bytes.Equal(response.AppHash, results.AppHash) &&
+		computeResultsHash(response.TxResults) == computeResultsHash(results.TxResults) {
+		results.Events, results.TxResults = response.Events, response.TxResults
+		if err := ownEvents.AddResults(state.Height+1, results); err != nil {
+			return nil, err
+		}
 	}
 	_, err = e.config.Application.Commit(ctx, &abci.RequestCommit{})
 	return response.AppHash, err

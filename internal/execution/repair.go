@@ -25,6 +25,7 @@ func (e *Executor) RepairBlocks(before, after *chain.State, entries []store.Entr
 		err := CompleteEntry(state, &entries[index])
 		if err == nil && e.CanVerifyEvents(state.Rules) {
 			err = e.config.Application.(fastpath.EventDeriver).VerifyEvents(entries[index].Results)
+			entries[index].EventStatus = store.EventStatus{}
 		}
 		if err != nil {
 			return fmt.Errorf("%w: height %d: %w", ErrInvalidBlock, state.Height+1, err)

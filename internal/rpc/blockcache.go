@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -47,8 +48,9 @@ type blockView struct {
 	*chain.Block
 	id chain.BlockID
 	// results lacks the derived events. See getResult.
-	results      *abci.ResponseFinalizeBlock
-	hasAllEvents bool
+	results *abci.ResponseFinalizeBlock
+	// eventsErr says which events results lacks beyond those, and is nil if it lacks none.
+	eventsErr error
 	resultReader
 
 	getHashes      func() []chain.Hash
@@ -65,8 +67,12 @@ func (v *blockView) isFinal(index int) bool {
 	return v.classifyCode(v.results.TxResults[index].Code).IsFinal()
 }
 
-const missingEventsNotice = "this node lacks the reward and unbonding events of the block, which release 229d78f " +
-	"did not store; sync a new archive from block 1 to rebuild them"
+var errIncompleteEvents = errors.New("this node lacks the reward and unbonding events of the block, which release " +
+	"229d78f did not store; sync a new archive from block 1 to rebuild them")
+
+func (v *blockView) hasUnconfirmedEvents() bool {
+	return errors.Is(v.eventsErr, store.ErrUnconfirmedEvents)
+}
 
 // getResult returns the result at index with all of its events, or with an Info that names the missing ones.
 func (v *blockView) getResult(index int) abci.ExecTxResult {
@@ -74,8 +80,8 @@ func (v *blockView) getResult(index int) abci.ExecTxResult {
 	if v.deriver != nil {
 		result.Events = append(v.deriver.DeriveEvents(v.Transactions[index], result.Code), result.Events...)
 	}
-	if !v.hasAllEvents {
-		result.Info = missingEventsNotice
+	if v.eventsErr != nil {
+		result.Info = v.eventsErr.Error()
 	}
 	return result
 }
@@ -107,7 +113,7 @@ func (c *blockCache) loadBlock(height int64) (*blockView, error) {
 		load = existing
 	}
 	view, err := load()
-	if err != nil {
+	if err != nil || view.hasUnconfirmedEvents() {
 		c.blocks.Remove(height)
 	}
 	return view, err
@@ -122,15 +128,22 @@ func (c *blockCache) readBlock(height int64) (*blockView, error) {
 		Block: block, id: id, resultReader: c.resultReader,
 		transactionEvents: make([]atomic.Pointer[event], len(block.Transactions)),
 	}
-	if view.results, err = c.store.LoadResults(height); err != nil {
+	var lacksEvents bool
+	if view.results, lacksEvents, err = c.store.LoadConfirmedResults(height); err != nil {
 		return nil, err
 	}
 	if count := len(view.results.TxResults); count != len(block.Transactions) {
 		return nil, fmt.Errorf("block %d has %d transactions and %d results", height, len(block.Transactions), count)
 	}
-	if view.hasAllEvents = c.deriver == nil || c.deriver.HasAllEvents(&block.Header, view.results); !view.hasAllEvents {
-		if view.hasAllEvents, err = c.store.IsExecutedAfterFirstRelease(height); err != nil {
+	if lacksEvents {
+		view.eventsErr = store.ErrUnconfirmedEvents
+	} else if c.deriver != nil && !c.deriver.HasAllEvents(&block.Header, view.results) {
+		isComplete, err := c.store.IsExecutedAfterFirstRelease(height)
+		if err != nil {
 			return nil, err
+		}
+		if !isComplete {
+			view.eventsErr = errIncompleteEvents
 		}
 	}
 	view.getHashes = sync.OnceValue(func() []chain.Hash { return chain.HashEachTransaction(block.Transactions) })

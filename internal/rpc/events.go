@@ -127,6 +127,12 @@ func (f *eventFilter) selectTransactions(view *blockView) []int {
 	return indexes
 }
 
+// needsApplicationEvents reports whether the result of selectEvents may depend on the application's events.
+func (f *eventFilter) needsApplicationEvents(view *blockView) bool {
+	return slices.Contains([]string{"", cmttypes.EventNewBlock, cmttypes.EventNewBlockEvents}, f.eventType) ||
+		f.eventType == cmttypes.EventTx && len(view.Transactions) > 0
+}
+
 // selectEvents returns the block's events that match, block events first.
 func (f *eventFilter) selectEvents(view *blockView) []*event {
 	var selected []*event

@@ -26,6 +26,6 @@ func TestOwnResultsOfTheFirstRulesAreComplete(t *testing.T) {
 	for height, expected := range map[int64]bool{2: false, 3: true} {
 		view, err := cache.readBlock(height)
 		require.NoError(t, err)
-		require.Equal(t, expected, view.hasAllEvents, "height %d", height)
+		require.Equal(t, expected, view.eventsErr == nil, "height %d", height)
 	}
 }

@@ -17,21 +17,28 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// rewriteBlock replaces the stored copy of a block that no request has read yet.
-func (n *testNode) rewriteBlock(height int64, edit func(*chain.Block, *abci.ResponseFinalizeBlock)) {
+func (n *testNode) loadEntry(height int64) (*chain.State, store.Entry) {
 	block, _, blockErr := n.store.LoadBlock(height)
 	results, resultsErr := n.store.LoadResults(height)
 	commit, commitErr := n.store.LoadCommit(height)
 	before, beforeErr := n.store.LoadState(height - 1)
 	after, afterErr := n.store.LoadState(height)
 	require.NoError(n.t, errors.Join(blockErr, resultsErr, commitErr, beforeErr, afterErr))
-	edit(block, results)
-	encoded, err := block.Encode()
+	return before, store.Entry{Block: block, Commit: commit, Results: results, State: after}
+}
+
+// rewriteBlock replaces the stored copy of a block that no request has read yet.
+func (n *testNode) rewriteBlock(height int64, edit func(*chain.Block, *abci.ResponseFinalizeBlock)) {
+	before, entry := n.loadEntry(height)
+	edit(entry.Block, entry.Results)
+	n.storeEntry(before, entry)
+}
+
+func (n *testNode) storeEntry(before *chain.State, entry store.Entry) {
+	var err error
+	entry.Encoded, err = entry.Block.Encode()
 	require.NoError(n.t, err)
-	require.NoError(n.t, n.store.Repair(before, []store.Entry{{
-		Block: block, Encoded: encoded, Commit: commit, Results: results, State: after,
-		TransactionHashes: chain.HashEachTransaction(block.Transactions),
-	}}))
+	require.NoError(n.t, n.store.Repair(before, []store.Entry{entry}))
 }
 
 func TestResultsOfALargeSlashArePaged(t *testing.T) {

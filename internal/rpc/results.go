@@ -26,9 +26,12 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 	if err != nil {
 		return nil, err
 	}
-	// The first page has every transfer, and its results name what they lack.
-	if !view.hasAllEvents && (params.Page == nil || *params.Page != 1) {
-		return nil, fmt.Errorf("block %d: %s, or read its transfers with page=1", view.Header.Height, missingEventsNotice)
+	if view.eventsErr != nil && view.deriver == nil {
+		return nil, fmt.Errorf("block %d: %w", view.Header.Height, view.eventsErr)
+	}
+	// The first page has every transfer, since those events are derived, and its results name what they lack.
+	if view.eventsErr != nil && (params.Page == nil || *params.Page != 1) {
+		return nil, fmt.Errorf("block %d: %w, or read its transfers with page=1", view.Header.Height, view.eventsErr)
 	}
 	transactionResults, err := view.encodeResults()
 	if err != nil {
@@ -38,7 +41,7 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 	members := []member{{"height", view.Header.Height}}
 	// The first page has the transactions, and the others have the events of the block.
 	pageCount := 1 + (len(events)+eventsPerPage-1)/eventsPerPage
-	if !view.hasAllEvents {
+	if view.eventsErr != nil {
 		pageCount = max(pageCount, 2) // An audit must meet the refusal.
 	}
 	errTooLarge := fmt.Errorf("the results of block %d exceed one reply; request them with page=1 to page=%d",

@@ -169,6 +169,9 @@ func (s *Server) streamEvents(ctx context.Context, current *subscription, height
 			if err != nil {
 				return err
 			}
+			if view.hasUnconfirmedEvents() && current.filter.needsApplicationEvents(view) {
+				return fmt.Errorf("block %d: %w", height, view.eventsErr)
+			}
 			for _, matching := range current.filter.selectEvents(view) {
 				encoded, err := matching.encode()
 				if err != nil {

@@ -68,6 +68,9 @@ func (s *Server) searchTransactions(call *jsonrpc.Call, params searchParams) (js
 	}
 	var indexes []int
 	if found.view != nil {
+		if filter.remaining != nil && found.view.hasUnconfirmedEvents() {
+			return nil, fmt.Errorf("block %d: %w", found.view.Header.Height, found.view.eventsErr)
+		}
 		indexes = filter.selectTransactions(found.view)
 	}
 	if params.OrderBy == "desc" {

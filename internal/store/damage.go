@@ -66,28 +66,33 @@ func (s *Store) FindIntactRange(maxHeight int64) (firstHeight, lastHeight int64)
 	return s.Base(), lastHeight
 }
 
-// recordDamage adds the heights of found that no repair newer than source, which may be nil, has replaced.
 func (s *Store) recordDamage(source *segment, found Damage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.damage = s.addHeights(s.damage, source, found)
+}
+
+// addHeights returns known with the heights of found that no repair newer than source, which may be nil, has replaced.
+// It requires mutex.
+func (s *Store) addHeights(known []Damage, source *segment, found Damage) (merged []Damage) {
 	found.LastHeight = min(found.LastHeight, s.head.getHeight())
 	if found.FirstHeight > found.LastHeight {
-		return
+		return known
 	}
 	ranges := []Damage{found}
 	for _, item := range s.repairs[slices.Index(s.repairs, source)+1:] {
 		ranges = subtractHeights(ranges, item.firstHeight, item.lastHeight.Load())
 	}
-	ranges = subtractHeights(append(s.damage, ranges...), 0, s.base-1)
+	ranges = subtractHeights(append(known, ranges...), 0, s.base-1)
 	slices.SortStableFunc(ranges, func(a, b Damage) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) })
-	s.damage = nil
 	for _, item := range ranges {
-		if last := len(s.damage) - 1; last >= 0 && item.FirstHeight <= s.damage[last].LastHeight+1 {
-			s.damage[last].LastHeight = max(s.damage[last].LastHeight, item.LastHeight)
+		if last := len(merged) - 1; last >= 0 && item.FirstHeight <= merged[last].LastHeight+1 {
+			merged[last].LastHeight = max(merged[last].LastHeight, item.LastHeight)
 		} else {
-			s.damage = append(s.damage, item)
+			merged = append(merged, item)
 		}
 	}
+	return merged
 }
 
 // handleReadError records damage of height in source, unless it was pruned during the read.
@@ -146,6 +151,12 @@ func (s *Store) Repair(before *chain.State, entries []Entry) error {
 		defer s.mutex.Unlock()
 		s.repairs = append(s.repairs, item)
 		s.damage = subtractHeights(s.damage, firstHeight, lastHeight)
+		s.unconfirmedEvents = subtractHeights(s.unconfirmedEvents, firstHeight, lastHeight)
+		for _, entry := range entries {
+			if entry.EventStatus.IsUnconfirmed {
+				s.recordUnconfirmedEvents(item, entry.State.Height)
+			}
+		}
 		return nil
 	})
 }

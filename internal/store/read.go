@@ -88,13 +88,11 @@ func (s *Store) LoadCommit(height int64) (*chain.VoteGroup, error) {
 	return chain.VoteGroupFromProto(commit.GetCommit())
 }
 
-// LoadResults returns the application's response for height. Equal transaction results may share a pointer.
+// LoadResults returns the application's response for height, without unconfirmed events. Equal transaction results may
+// share a pointer.
 func (s *Store) LoadResults(height int64) (*abci.ResponseFinalizeBlock, error) {
-	commit, err := s.readCommitRecord(height)
-	if err != nil {
-		return nil, err
-	}
-	return resultsFromProto(commit.GetResults())
+	results, _, err := s.LoadConfirmedResults(height)
+	return results, err
 }
 
 // IsExecutedAfterFirstRelease reports whether this node computed the results of height itself, with a release that
@@ -165,6 +163,11 @@ func (s *Store) readCommitRecord(height int64) (commitRecord, error) {
 	}
 	source := s.findSegment(height)
 	commit, err := s.readCommitFrom(source, height)
+	if commit.GetHasUnconfirmedEvents() {
+		s.mutex.Lock()
+		s.recordUnconfirmedEvents(source, height)
+		s.mutex.Unlock()
+	}
 	return commit, s.handleReadError(source, height, err)
 }
 

@@ -11,10 +11,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
-// SalvageResults returns this node's own results of the damaged block id, if their record has survived. It may
+// SalvageResults returns this node's confirmed results of the damaged block id, if their record has survived. It may
 // lie after an invalid record, where the log itself ends.
 func (s *Store) SalvageResults(height int64, id chain.BlockID) (*abci.ResponseFinalizeBlock, error) {
-	if results, err := s.LoadResults(height); err == nil {
+	if results, lacksEvents, err := s.LoadConfirmedResults(height); err == nil && !lacksEvents {
 		return results, nil
 	}
 	s.mutex.RLock()
@@ -30,7 +30,8 @@ func (s *Store) SalvageResults(height int64, id chain.BlockID) (*abci.ResponseFi
 		}
 		if offset, isFound := offsets[height]; isFound {
 			found, err := s.readSegmentRecord(item, offset)
-			if foundID, _ := chain.BlockIDFromProto(found.GetCommit().GetBlock().GetId()); err == nil && foundID == id {
+			foundID, _ := chain.BlockIDFromProto(found.GetCommit().GetBlock().GetId())
+			if err == nil && foundID == id && !found.GetCommit().GetHasUnconfirmedEvents() {
 				return resultsFromProto(found.GetCommit().GetResults())
 			}
 		}

@@ -62,8 +62,10 @@ type Store struct {
 	// Readers move heights from linkHeights to damagedLinks, without writeMutex.
 	linkHeights, damagedLinks []int64
 	// damage is ordered and disjoint. Readers add to it, without writeMutex.
-	damage     []Damage
-	truncation error
+	damage []Damage
+	// unconfirmedEvents is kept as damage is, but its heights can be read.
+	unconfirmedEvents []Damage
+	truncation        error
 
 	// hasUnusedSegment is set if Load found nothing after the first record of the last segment.
 	hasUnusedSegment bool

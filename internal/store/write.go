@@ -18,6 +18,7 @@ type Entry struct {
 	Commit            *chain.VoteGroup
 	TransactionHashes []chain.Hash
 	Results           *abci.ResponseFinalizeBlock
+	EventStatus       EventStatus
 	// State is the state after the block.
 	State *chain.State
 	// DeferSync leaves the block volatile until the next Sync or durable write.
@@ -70,6 +71,9 @@ func (s *Store) CommitBlock(entry Entry) error {
 		s.mutex.Lock()
 		s.head = Checkpoint{State: entry.State, Commit: entry.Commit}
 		s.dropPendingBlocks()
+		if entry.EventStatus.IsUnconfirmed {
+			s.recordUnconfirmedEvents(active, height)
+		}
 		s.mutex.Unlock()
 		if s.fileSize < s.segmentSize && height-active.firstHeight+1 < maxSegmentCommits {
 			return nil
@@ -86,6 +90,7 @@ func newCommitRecord(entry Entry, reference blockReference) (*storepb.Commit, er
 	commit := &storepb.Commit{
 		Block: reference.toProto(), Commit: entry.Commit.ToProto(), Summary: summary, BlockSize: int64(len(entry.Encoded)),
 		Results: results, ResultsHash: entry.State.LastResultsHash[:],
+		HasUnconfirmedEvents: entry.EventStatus.IsUnconfirmed, EventSource: entry.EventStatus.Source,
 	}
 	if entry.State.Height%stateInterval == 0 {
 		commit.State = entry.State.ToProto()

@@ -37,24 +37,29 @@ func (a *heightApplication) Commit(context.Context, *abci.RequestCommit) (*abci.
 	return &abci.ResponseCommit{}, nil
 }
 
-// Every block needs all three validators. The only peer of the last one has a third of the power, which proves nothing.
-func TestResumeAfterValidatorBehindSentryLosesItsData(t *testing.T) {
-	t.Parallel()
-	const remainingBlocks = 8
+// startWithApplications starts one validator for each external application.
+func startWithApplications(t *testing.T, applications ...abci.Application) *localnet.Network {
 	socketDirectory, err := os.MkdirTemp("", "abci") //nolint:usetesting // A socket's path has at most 107 bytes.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(socketDirectory)) })
 	getAddress := func(validator int) string { return fmt.Sprintf("unix://%s/%d", socketDirectory, validator) }
-	var applications [3]heightApplication
 	for index := range applications {
-		server := abciserver.NewSocketServer(getAddress(index+1), &applications[index])
+		server := abciserver.NewSocketServer(getAddress(index+1), applications[index])
 		require.NoError(t, server.Start())
 		t.Cleanup(func() { require.NoError(t, server.Stop()) })
 	}
-	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(3, 0), Edits: homes.Edits{
+	return testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(len(applications), 0), Edits: homes.Edits{
 		EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs, genesis.AppState = 200, nil },
 		EditNode:    func(process *layout.Process, config *node.Config) { config.ProxyApp = getAddress(process.Validator) },
 	}})
+}
+
+// Every block needs all three validators. The only peer of the last one has a third of the power, which proves nothing.
+func TestResumeAfterValidatorBehindSentryLosesItsData(t *testing.T) {
+	t.Parallel()
+	const remainingBlocks = 8
+	var applications [3]heightApplication
+	network := startWithApplications(t, &applications[0], &applications[1], &applications[2])
 	guarded, _ := selectNode(t, network, "node:3")
 	sentry, _ := selectNode(t, network, "node:1")
 	sentryAddress, err := node.LoadPeerAddress(sentry.Home)

@@ -209,6 +209,8 @@ type Response struct {
 	// tendermint.abci.ResponseFinalizeBlock
 	Results        []byte `protobuf:"bytes,13,opt,name=results,proto3" json:"results,omitempty"`
 	HasMoreResults bool   `protobuf:"varint,17,opt,name=has_more_results,json=hasMoreResults,proto3" json:"has_more_results,omitempty"`
+	// The results have no events, because the sender has not confirmed its own.
+	LacksEvents bool `protobuf:"varint,19,opt,name=lacks_events,json=lacksEvents,proto3" json:"lacks_events,omitempty"`
 	// STATUS: the highest run of blocks without a gap at or below the height. Earlier releases leave both zero.
 	IntactFirstHeight int64 `protobuf:"varint,15,opt,name=intact_first_height,json=intactFirstHeight,proto3" json:"intact_first_height,omitempty"`
 	IntactLastHeight  int64 `protobuf:"varint,16,opt,name=intact_last_height,json=intactLastHeight,proto3" json:"intact_last_height,omitempty"`
@@ -358,6 +360,13 @@ func (x *Response) GetHasMoreResults() bool {
 	return false
 }
 
+func (x *Response) GetLacksEvents() bool {
+	if x != nil {
+		return x.LacksEvents
+	}
+	return false
+}
+
 func (x *Response) GetIntactFirstHeight() int64 {
 	if x != nil {
 		return x.IntactFirstHeight
@@ -396,7 +405,7 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"\x06STATUS\x10\x05\x12\b\n" +
 	"\x04LINK\x10\x06\x12\v\n" +
-	"\aRESULTS\x10\a\"\xd2\x04\n" +
+	"\aRESULTS\x10\a\"\xf5\x04\n" +
 	"\bResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -414,7 +423,8 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\x05chunk\x18\v \x01(\fR\x05chunk\x12\x12\n" +
 	"\x04link\x18\f \x01(\fR\x04link\x12\x18\n" +
 	"\aresults\x18\r \x01(\fR\aresults\x12(\n" +
-	"\x10has_more_results\x18\x11 \x01(\bR\x0ehasMoreResults\x12.\n" +
+	"\x10has_more_results\x18\x11 \x01(\bR\x0ehasMoreResults\x12!\n" +
+	"\flacks_events\x18\x13 \x01(\bR\vlacksEvents\x12.\n" +
 	"\x13intact_first_height\x18\x0f \x01(\x03R\x11intactFirstHeight\x12,\n" +
 	"\x12intact_last_height\x18\x10 \x01(\x03R\x10intactLastHeightB9Z7github.com/haltsafe/haltsafe/internal/catchup/catchuppbb\x06proto3"
 

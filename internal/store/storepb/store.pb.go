@@ -249,9 +249,12 @@ type Commit struct {
 	Results     *Results `protobuf:"bytes,5,opt,name=results,proto3" json:"results,omitempty"`
 	ResultsHash []byte   `protobuf:"bytes,6,opt,name=results_hash,json=resultsHash,proto3" json:"results_hash,omitempty"`
 	// The state after the block, at every 32nd height.
-	State         *chainpb.State `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *chainpb.State `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	// See store.EventStatus.
+	HasUnconfirmedEvents bool   `protobuf:"varint,8,opt,name=has_unconfirmed_events,json=hasUnconfirmedEvents,proto3" json:"has_unconfirmed_events,omitempty"`
+	EventSource          []byte `protobuf:"bytes,9,opt,name=event_source,json=eventSource,proto3" json:"event_source,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -329,6 +332,20 @@ func (x *Commit) GetResultsHash() []byte {
 func (x *Commit) GetState() *chainpb.State {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *Commit) GetHasUnconfirmedEvents() bool {
+	if x != nil {
+		return x.HasUnconfirmedEvents
+	}
+	return false
+}
+
+func (x *Commit) GetEventSource() []byte {
+	if x != nil {
+		return x.EventSource
 	}
 	return nil
 }
@@ -545,7 +562,7 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12'\n" +
 	"\x02id\x18\x02 \x01(\v2\x17.haltsafe.chain.BlockIDR\x02id\x12\x18\n" +
 	"\asegment\x18\x03 \x01(\x04R\asegment\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x03R\x06offset\"\xad\x02\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\"\x86\x03\n" +
 	"\x06Commit\x124\n" +
 	"\x05block\x18\x01 \x01(\v2\x1e.haltsafe.store.BlockReferenceR\x05block\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.haltsafe.chain.VoteGroupR\x06commit\x12\x18\n" +
@@ -554,7 +571,9 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"block_size\x18\x04 \x01(\x03R\tblockSize\x121\n" +
 	"\aresults\x18\x05 \x01(\v2\x17.haltsafe.store.ResultsR\aresults\x12!\n" +
 	"\fresults_hash\x18\x06 \x01(\fR\vresultsHash\x12+\n" +
-	"\x05state\x18\a \x01(\v2\x15.haltsafe.chain.StateR\x05state\"w\n" +
+	"\x05state\x18\a \x01(\v2\x15.haltsafe.chain.StateR\x05state\x124\n" +
+	"\x16has_unconfirmed_events\x18\b \x01(\bR\x14hasUnconfirmedEvents\x12!\n" +
+	"\fevent_source\x18\t \x01(\fR\veventSource\"w\n" +
 	"\aResults\x12\x1a\n" +
 	"\bresponse\x18\x01 \x01(\fR\bresponse\x12)\n" +
 	"\x10distinct_results\x18\x02 \x03(\fR\x0fdistinctResults\x12%\n" +
