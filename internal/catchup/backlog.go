@@ -13,7 +13,7 @@ import (
 const (
 	// These estimate the size of a built-in snapshot, in which the last chunk of each table may be tiny.
 	builtInChunkBytes = 512 << 10
-	builtInTableCount = 5
+	builtInTableCount = 7
 	// A halted chain may be waiting for this node's vote, which is worth a snapshot that saves maxHaltedBacklogBytes.
 	maxHaltedBacklogBytes = 8 << 20
 	// haltedIntervalCount block intervals after the peers' last block, the chain counts as halted.
