@@ -9,10 +9,8 @@ failure counted as its absence. No hash covered events.
 
 **Fix:** The node keeps its own results, also from behind the invalid record at which the log ends. A peer counts as
 absent only if its answer shows that it lacks the height. Under rules version 3 the built-in application's hash combines
-a state hash, which each block publishes as an event, with a hash of the other events, so one peer suffices. What
-remains: an external application's events, or those of older rules, when the node has no copy and only one connected
-peer has. Nothing can verify them, and a refusal would leave a node behind one sentry with a gap for ever: an
-honest sole holder sends the same messages. `test/known/single_holder_events.py` shows this limit.
+a state hash, which each block publishes as an event, with a hash of the other events, so one peer suffices. The other
+events of a sole holder are [withheld](bug-single-holder-events.md).
 
 **Test:** `TestKeepOwnEventsWhenOnlyBlockIsDamaged`, `TestRepairOnlyWithConfirmedEvents`.
 

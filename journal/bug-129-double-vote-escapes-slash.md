@@ -12,6 +12,6 @@ history existed. The pool, the engine and the application each ignored all evide
 the earliest punished offense, and an earlier one slashes only the unbonding stake that was spared. The pool keeps a
 key's earliest offense. Changing the pool alone would not do: the offender can let the later item commit first.
 
-**Test:** `TestReturnDoesNotAcquitAnOffenseUnderTheFirstRules`, `TestEarlierOffenseStaysPunishable`,
+**Test:** `TestReturnDoesNotAcquitAnOffenseUnderTheFirstRules`, `TestOffenseOutsideThePunishedRangeStaysPunishable`,
 `TestLaterOffenseDoesNotShieldStakeOfAnEarlierOne`. `TestSlashDelegatorsAndUnbondingStake` had asserted the shield, and
 now repeats one offense.

@@ -1,21 +1,35 @@
-# A slash burns unbonding stake that was delegated after the offense
+# A slash burned stake that was delegated after the offense
 
 **Found by:** a model that wrote none of the code, testing staking.
 
 **Symptom:** An account delegated and undelegated between a double vote and its evidence, and lost 5%.
 
-**Cause:** An unbonding records when its stake stopped voting, but not when it began. The Cosmos SDK does the same, and
-the stake would be slashed had it stayed delegated.
+**Cause:** An unbonding recorded when its stake stopped voting, but no record said when it began. The Cosmos SDK does the same.
 
-**Fix:** Open. One start height per delegation would miss every top-up, or else let a small one exempt old stake.
+**Failed attempt:** Exact accounting in the application alone: a queue of recent deposits, and undelegations that take the newest
+stake first. It let a real offender escape. The engine committed only a key's earliest offense, which covered all heights up to its
+block. An offender could sign a double vote for a height before its deposit, after which the evidence of its real offense was stale.
+That cut a slash from 5,000 to 50. The conclusion, that an exemption needs evidence for each of 100,000 heights, was wrong: two suffice.
 
-**Failed attempt:** Exact accounting was built: a queue of recent deposits, undelegations that take the newest stake first, and a
-further slash for each later offense. It matched a model of every unit of stake in 200 random histories, and was undone because it
-lets a real offender escape. The engine keeps and commits only a key's earliest offense, which covers all heights up to its block.
-An offender can sign a double vote for a height before its deposit, after which the evidence of its real offense is stale. That cut
-a slash from 5,000 to 50. So all stake that voted in the covered heights must pay, and the chain cannot tell whose it was.
+**Fix:** Under rules version 4, committed evidence covers only the heights from a key's earliest offense to its latest, and a block may
+hold both. A decoy can only widen that range. Each delegation and unbonding has a queue of deposits with their first voting height. A slash
+takes the stake that voted within the range, and removes the deposits that it took, so a wider range never takes them again.
+Delegations are treated as unbondings are, or else undelegating just before the evidence would pay.
 
-The exemption therefore needs evidence for each height. That is a change of protocol: the pool and the state would hold up to
-100,000 offenses a key instead of one, decoys would compete with the real one for blocks, and external applications would be told of each.
+- One start height per delegation would miss every top-up, or let a small one exempt old stake.
+- Two concurrent slashes of one validator could each take the same deposit. One is pending at a time, and evidence that arrives meanwhile joins the next.
+- Expiry by a global queue would forget deposits of a tombstoned validator that later evidence can still reach. They expire when their delegation next grows, which a tombstone forbids.
+- A cap on a queue would have to merge deposits, and so slash stake that did not vote. Deposits count as records instead, and have the price of state.
 
-**Test:** `test/known/slash_of_later_stake.py`. `TestEarlierOffenseDoesNotShieldStakeOfALaterOne` fails with the attempt.
+**A second escape**, found while reading the pool: it kept only a key's earliest offense, so a decoy with one block left to live displaced
+the real one, and then expired. It now keeps the earliest 64 and the latest. An offense is dropped only for an earlier one with 64 blocks left.
+
+**What remains:** Stake that voted only between two offenses pays. So does stake delegated before the activation, whose start is unknown.
+Evidence is in memory until it commits, so a restart of all its holders, as at a halt height, loses it.
+
+**Tests:** `TestSlashesMatchAModelOfEveryUnitOfStake` (100 seeds), `TestCommittedEarlierOffenseDoesNotShieldLaterStake`,
+`TestEvidenceAndUndelegationsDuringAPendingSlash`, `TestExpiringOffensesDoNotDisplaceAPunishableOne`, and with real processes
+`TestEvidenceFromBeforeTheUpgradeSparesLaterStake`. `TestEarlierOffenseDoesNotShieldStakeOfALaterOne` now submits the real offense after the decoy, as the engine does.
+
+**Cost:** About 140 bytes for a delegation's first deposit, and 73 for each further one. An undelegation takes 4 µs for each deposit that it
+moves (`BenchmarkMoveDeposits`, one machine). A top-up pays the record fee.
