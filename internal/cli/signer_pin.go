@@ -19,13 +19,14 @@ import (
 
 func newSignerPinCommand() *cobra.Command {
 	var genesisSource, chainID, nodeURL, headerHash, proxyApp string
-	var height, formerHeight int64
-	var unusedKeys []string
+	var height int64
+	var wasNeverLaunched bool
 	command := &cobra.Command{
 		Use:   "pin",
 		Short: "Set the genesis or header from which the replicas verify a chain",
 		Long: "A cluster signs for a Haltsafe chain only after a pin. Pin its genesis file, or a recent header when the\n" +
-			"status asks for one. Take the file and the header's hash from a source that you trust.",
+			"status asks for one. Take the file and the header's hash from a source that you trust.\n" +
+			"The genesis hash is permanent from the first block on: a relaunch needs a new chain ID.",
 		Example: "  haltsafe signer pin --home cluster/admin --genesis genesis.json",
 		Args:    cobra.NoArgs,
 	}
@@ -49,13 +50,7 @@ func newSignerPinCommand() *cobra.Command {
 		if nodeURL != "" {
 			root, err = fetchTrustRoot(command.Context(), state, nodeURL, height, headerHash)
 		}
-		options := admin.PinOptions{MayStopSigning: *mayStopSigning}
-		if command.Flags().Changed("former-height") {
-			options.FormerHeight = &formerHeight
-		}
-		if command.Flags().Changed("unused-keys") {
-			options.UnusedKeys = append([]string{}, unusedKeys...)
-		}
+		options := admin.PinOptions{MayStopSigning: *mayStopSigning, WasNeverLaunched: wasNeverLaunched}
 		if err == nil {
 			err = cluster.PinTrustRoot(command.Context(), genesis.ChainID, root, options)
 		}
@@ -72,10 +67,8 @@ func newSignerPinCommand() *cobra.Command {
 	command.Flags().StringVar(&headerHash, "header-hash", "", "hash of the header")
 	command.Flags().StringVar(&proxyApp, "proxy-app", "",
 		"tcp:// or unix:// address of an empty external application whose InitChain changes the validators or parameters")
-	command.Flags().Int64Var(&formerHeight, "former-height", 0,
-		"height of the last block of the genesis that this pin replaces, for keys whose records are incomplete")
-	command.Flags().StringSliceVar(&unusedKeys, "unused-keys", nil,
-		"keys that never signed for the former genesis, to which --former-height does not apply ('' for none)")
+	command.Flags().BoolVar(&wasNeverLaunched, "never-launched", false,
+		"state that the genesis which this pin replaces has never had a block")
 	command.MarkFlagsRequiredTogether("node", "height", "header-hash")
 	return command
 }

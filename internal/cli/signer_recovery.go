@@ -49,13 +49,6 @@ func newSignerRecoverCommand() *cobra.Command {
 	var options admin.MigrateOptions
 	command.Flags().BoolVar(&options.HasNoOtherSigner, "no-other-signer", false,
 		"state that no signer has the named keys any more, if they were exported or this home cannot see their removal")
-	formerHeight := command.Flags().Int64("former-height", 0,
-		"height of the last block of the former genesis, if either home has pinned a reset")
-	command.PreRun = func(*cobra.Command, []string) {
-		if command.Flags().Changed("former-height") {
-			options.FormerHeight = formerHeight
-		}
-	}
 	setKeyMoveAction(command, &options, admin.PrepareRecovery, admin.RecoverKeys)
 	return command
 }

@@ -22,38 +22,6 @@ func (d *deployment) waitForHeight(height int64) {
 	})
 }
 
-func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
-	t.Parallel()
-	for name, moveKey := range map[string]func(*deployment){
-		"migrate": func(d *deployment) { d.Run(migrateToNext) },
-		"recover": func(d *deployment) {
-			d.stop("main/a")
-			d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --credentials nodes --former-height 0")
-		},
-		"wipe": func(d *deployment) {
-			d.stop("main/a")
-			d.Run("rm -r main/a/data")
-			d.start("main/a")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := resetChain(t)
-			moveKey(d)
-			d.waitForPrecommit()
-			d.requireNoDoubleSignature()
-		})
-	}
-}
-
-// resetChain returns a chain at height 5, whose ID the key has used up to height 40.
-func resetChain(t *testing.T) *deployment {
-	d, _ := stopChainForReset(t)
-	d.Run(pinReset + "$ADMIN")
-	d.start("outsider", "primary")
-	d.waitForHeight(5)
-	return d
-}
-
 // haltChain restarts the outsider with a halt height, and returns once it has reached that.
 func (d *deployment) haltChain() (stopOutsider func()) {
 	d.stop("outsider")
@@ -150,7 +118,8 @@ func TestMigrationAndPinRefuseToStopKey(t *testing.T) {
 
 	d.Run(`for name in genesis draft; do sed s/admin-1/admin-2/ $name.json > other-$name.json; done
 		haltsafe signer pin --home $ADMIN --genesis other-draft.json`)
-	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis other-genesis.json", "restarts every replica")
+	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis other-genesis.json --never-launched",
+		"restarts every replica")
 }
 
 func TestRecoveryDoesNotWaitForUnstakedKey(t *testing.T) {

@@ -3,104 +3,98 @@
 package admin_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
-	pinReset         = "haltsafe signer pin --genesis genesis.json --stop-signing --home "
+	writeDraft       = `sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json`
 	recoverFromAdmin = "haltsafe signer recover --home $ADMIN --credentials nodes --to "
+	// recoverFromCopy leaves no trace of the recovery in $ADMIN.
+	recoverFromCopy = "cp -a $ADMIN copy; haltsafe signer recover --home copy --credentials nodes --to $NEW_ADMIN"
 )
 
-// stopChainForReset replaces the genesis of a chain at which the key has signed height 40, and returns its last height.
-func stopChainForReset(t *testing.T) (d *deployment, lastHeight int64) {
-	d = launchWithImportedKey(t, minorPower)
+// requirePermanentPin expects that no flag makes cluster accept another genesis.
+func (d *deployment) requirePermanentPin(cluster, expectedReason string) {
+	d.t.Helper()
+	home := cluster + "/admin"
+	d.waitForOutput("haltsafe signer status --json --home "+home+" | jq 'all(.replicas[]; .reachable)'", "^true")
+	readPin := "jq -c '[.marks, (.trust_roots[] | .revision, .genesis_hash)]' " + home + "/config/registry.json"
+	pin, expectedPin := "haltsafe signer pin --genesis draft.json --stop-signing --home "+home, d.Run(readPin)
+	d.Run(writeDraft)
+	d.requireFailure(pin, expectedReason)
+	d.requireFailure(pin+" --never-launched", expectedReason)
+	require.Equal(d.t, expectedPin, d.Run(readPin))
+}
+
+// Release 0.3.0 accepted this pin and its undo, and a disk snapshot from between the two later signed twice.
+func TestRefusedResetLeavesKeySigning(t *testing.T) {
+	d := startDeployment(t, blockingPower)
+	d.requirePermanentPin("main", "shows a block")
+	d.stop("main/a", "main/b", "main/w")
+	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis draft.json --stop-signing --never-launched",
+		"only running replicas")
+	d.start("main/a", "main/b", "main/w")
+	d.waitForPrecommit()
+}
+
+func TestRemovedKeyPreventsCorrection(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
+	d.configureChain(minorPower)
+	d.Run(`haltsafe signer backup --home $ADMIN --output admin.backup
+		haltsafe key remove validator --home $ADMIN --yes --backup admin.backup`)
+	d.requirePermanentPin("main", "was removed")
+}
+
+func TestLostClusterRefusesResetAfterRecoveryFromCopy(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
 	d.startCluster("next", "a")
-	d.waitForHeight(40)
-	d.replaceGenesis()
-	lastHeight = d.getLastSignedHeight("outside")
-	d.resetOutsider()
-	return d, lastHeight
-}
-
-func (d *deployment) getLastSignedHeight(cluster string) (lastHeight int64) {
-	for _, signature := range d.readSignatures(cluster) {
-		lastHeight = max(lastHeight, signature.Message.Height)
-	}
-	return lastHeight
-}
-
-func (d *deployment) resetOutsider() {
-	// The outsider's key must start the chain again, so it forgets its record.
-	d.stop("outside/a")
-	d.Run("rm -r outside/a/data *.outside")
-	d.start("outside/a")
-	d.Run(pinReset + "outside/admin --former-height 0")
-	d.waitForOutput("haltsafe signer confirm-launch --home outside/admin --genesis genesis.json", "can start")
-}
-
-func (d *deployment) requireSafeSigningAfterReset(flags ...string) {
-	d.start("outsider", "primary")
-	d.Run(recoverFromAdmin + "$NEW_ADMIN " + strings.Join(flags, " "))
-	d.waitForPrecommit()
-	d.requireNoDoubleSignature()
-}
-
-func TestResetPinnedWhileStoppedSurvivesLossOfLogs(t *testing.T) {
-	d, _ := stopChainForReset(t)
+	d.launchChain(minorPower)
 	d.stop("main/a")
-	d.Run(pinReset + "$ADMIN")
-	d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare", "--former-height HEIGHT")
-	// Height 0 closes no slot, so only the home's marks prevent a double signature.
-	d.requireSafeSigningAfterReset("--former-height=0")
-}
-
-func TestRecoveryFromBeforeResetNeedsFormerHeight(t *testing.T) {
-	d, lastHeight := stopChainForReset(t)
-	d.stop("main/a")
-	d.startCluster("spare", "a")
-	d.pinGenesis("spare")
-	d.requireFailure(recoverFromAdmin+"spare/admin --prepare", "may have signed for")
-
-	d.Run(recoverFromAdmin + "$NEW_ADMIN --prepare")
-	d.requireFailure(pinReset+"$NEW_ADMIN", "--former-height HEIGHT")
-	d.requireFailure(pinReset+"$NEW_ADMIN --former-height -1", "expected 0 to")
-	d.runf("%s$NEW_ADMIN --former-height %d", pinReset, lastHeight)
-	d.requireSafeSigningAfterReset(fmt.Sprint("--former-height=", lastHeight))
-}
-
-func TestChainResumesAfterWrongPinOfKeyThatItNeeds(t *testing.T) {
-	d := launchWithImportedKey(t, quorumPower)
-	d.Run(`sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json
-		haltsafe signer pin --home $ADMIN --genesis draft.json --stop-signing`)
-	d.waitForStatus(`(?s)NOT SIGNING.*signer pin`)
-	d.Run(pinReset + "$ADMIN")
-	d.waitForPrecommit()
-	d.requireNoDoubleSignature()
-}
-
-func TestResetOfMigrationSourceNeedsFormerHeight(t *testing.T) {
-	d := launchWithImportedKey(t, minorPower)
-	d.startCluster("next", "a")
-	d.Run(migrateToNext)
-	d.waitForPrecommit()
-	d.replaceGenesis()
-	d.stop("main/a")
-	d.requireFailure(pinReset+"$ADMIN", "--former-height HEIGHT")
-	d.Run(pinReset + "$NEW_ADMIN")
-}
-
-func TestPinWithFormerHeightIsUndone(t *testing.T) {
-	d := launchWithImportedKey(t, blockingPower)
-	d.stop("outsider", "main/a")
-	signatures := d.readSignatures("main")
-	d.Run(`rm -r main/a/data; sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json`)
+	d.Run(recoverFromCopy)
+	d.stop("outsider", "primary", "standby", "next/a")
 	d.start("main/a")
-	d.runf("haltsafe signer pin --home $ADMIN --genesis draft.json --stop-signing --former-height %d",
-		signatures[len(signatures)-1].Message.Height)
-	d.Run(pinReset + "$ADMIN")
-	d.start("outsider")
+	d.requirePermanentPin("main", "shows a block")
+}
+
+func TestClusterRestoredFromBeforeLaunchRefusesCorrection(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", replicaNames...)
+	d.configureChain(minorPower)
+	// The witness keeps a complete record without a block.
+	d.stop("main/a", "main/b", "main/w")
+	d.Run("cp -a main/a snapshot; haltsafe signer backup --home main/b --output b.backup; cp -a $ADMIN earlier-admin")
+	d.start("main/a", "main/b", "outsider", "primary")
 	d.waitForPrecommit()
-	d.requireNoDoubleSignature()
+	d.stop("main/a", "main/b", "outsider", "primary")
+	d.Run(`rm -r main/a main/b $ADMIN; mv snapshot main/a; mv earlier-admin $ADMIN
+		haltsafe signer restore b.backup --home main/b`)
+	d.start("main/a", "main/b", "main/w")
+	d.requirePermanentPin("main", "complete, unrestored record")
+}
+
+func TestClusterLostBeforeLaunchRefusesCorrection(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
+	d.startCluster("next", "a")
+	d.configureChain(minorPower)
+	d.stop("main/a")
+	d.start("outsider", "primary")
+	d.Run(recoverFromCopy)
+	d.stop("primary")
+	d.start("main/a")
+	d.Run(writeDraft)
+	// No record of this cluster shows the launch, so only the operator can know.
+	d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq .replicas[0].reachable", "^true")
+	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis draft.json --stop-signing", "with --never-launched")
+
+	d.stop("main/a")
+	d.start("primary")
+	d.Run(recoverFromAdmin + "$NEW_ADMIN")
+	d.stop("primary")
+	d.start("main/a")
+	d.requirePermanentPin("main", "another cluster may have signed")
 }

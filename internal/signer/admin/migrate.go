@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -25,7 +24,7 @@ type MigrateOptions struct {
 	Keys []string
 	// HasNoOtherSigner is the statement that lets a recovery take Keys although they may be in use elsewhere.
 	HasNoOtherSigner bool
-	// FormerHeight is PinOptions.FormerHeight for a recovery to a cluster that has pinned another genesis.
+	// FormerHeight is never set.
 	FormerHeight *int64
 	// BundleDirectory, if set, receives NAME.json for each key that is handed over during a halt.
 	BundleDirectory string
@@ -56,9 +55,8 @@ func copyKeys(
 	if name := source.GetRegistry().Cluster.Name; name == target.GetRegistry().Cluster.Name {
 		return nil, fmt.Errorf("source and target are both called %q, expected two clusters with different names", name)
 	}
-	statement := PinOptions{MayStopSigning: true, FormerHeight: options.FormerHeight}
 	keys, err := source.findKeys(options.Keys)
-	if err := errors.Join(err, statement.validate()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	// Each home stretches its own passphrase. If the target's store is needed, its error is reported there.
@@ -83,58 +81,9 @@ func copyKeys(
 	}
 	defer unlockTarget()
 	target.synchronize(ctx, noKeys)
-	roots, resetChainID := target.newChange(), ""
-	for _, key := range keys {
-		root, found := source.GetRegistry().TrustRoots[key.ChainID]
-		pinned, isPinned := target.GetRegistry().TrustRoots[key.ChainID]
-		hasOtherGenesis := found && isPinned && pinned.GenesisHash != root.GenesisHash
-		if hasOtherGenesis && isSourceRunning {
-			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and the source %v, "+
-				"so nothing was changed: correct it with `haltsafe signer pin`", pinned.GenesisHash, key.ChainID, root.GenesisHash)
-		}
-		// The target's own record says nothing about the lost cluster's votes.
-		reset := target.GetRegistry().GetLastReset(key)
-		if hasOtherGenesis && (!reset.IsHeightStated || reset.FormerGenesisHash != root.GenesisHash) {
-			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and key %q may have signed for %v, "+
-				"so nothing was changed: recover it to a cluster without a pin of that chain, and run `haltsafe signer pin` there",
-				pinned.GenesisHash, key.ChainID, key.Name, root.GenesisHash)
-		}
-		// With the target's revision, a later root of the same genesis replaces its own.
-		if pinned.TrustRoot = root.TrustRoot; found {
-			roots.TrustRoots[key.ChainID] = pinned
-		}
-		if mark, found := source.GetRegistry().Marks[key.ID()]; found {
-			// Each cluster counts its own revisions.
-			mark.LastReset = registry.Reset{}
-			if reset := source.GetRegistry().GetLastReset(key); !hasOtherGenesis && reset != (registry.Reset{}) {
-				reset.Revision = pinned.Revision
-				mark.LastReset = reset
-			}
-			roots.Marks[key.ID()] = mark
-		}
-		former, afterReset := root, target.GetRegistry()
-		if !hasOtherGenesis {
-			// The lost home may predate an undo of its reset, after which the key continued to sign.
-			former, afterReset = registry.TrustRoot{}, source.GetRegistry()
-			former.GenesisHash = afterReset.GetLastReset(key).FormerGenesisHash
-		}
-		if err := checkUnusedKeyIsNamed(afterReset, key, options); err != nil {
-			return nil, err
-		}
-		if !isSourceRunning && !former.GenesisHash.IsZero() {
-			if resetChainID != "" && resetChainID != key.ChainID && statement.getUnusedHeight() > 0 {
-				return nil, fmt.Errorf("--former-height would apply to both chain %q and chain %q, so nothing was changed: "+
-					"name the keys of one chain at a time", resetChainID, key.ChainID)
-			}
-			if err := roots.closeRecoveredSlots(key, former, statement); err != nil {
-				return nil, err
-			}
-			resetChainID = key.ChainID
-		}
-	}
-	if options.FormerHeight != nil && resetChainID == "" {
-		return nil, errors.New("the target has pinned no other genesis, so nothing was changed: " +
-			"omit --former-height here, and give it to `haltsafe signer pin`")
+	roots := target.newChange()
+	if err := roots.copyPins(source.GetRegistry(), target.GetRegistry(), keys, isSourceRunning); err != nil {
+		return nil, err
 	}
 	if err := target.mergeChange(roots); err != nil {
 		return nil, err

@@ -10,8 +10,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// checkHasNoReset refuses a replica's backup that records a change of genesis. Its marks may be incomplete: the pin may
-// have been undone since, while the keys continued to sign. An admin home signs nothing, and a recovery needs it.
+// checkHasNoReset refuses a replica's backup that has a registry.Reset. An admin home signs nothing, and a recovery
+// makes the same check for each key.
 func (b Backup) checkHasNoReset() error {
 	credential, credentialErr := pki.ParseCredential(b[CredentialFile])
 	contents, registryErr := registry.Decode(b[RegistryFile])
@@ -21,11 +21,10 @@ func (b Backup) checkHasNoReset() error {
 		return nil
 	}
 	for _, key := range contents.ListKeys() {
-		if formerHash := contents.GetLastReset(key).FormerGenesisHash; !formerHash.IsZero() {
+		if formerHash := contents.GetFormerGenesisHash(key); !formerHash.IsZero() {
 			return fmt.Errorf("key %q may have signed for genesis hash %v since this backup, so nothing was restored\n"+
 				"run `haltsafe signer restore` with --registry FILE, the present %s of the admin home that made the latest pin\n"+
-				"an earlier copy of that file allows double signatures: if only backups are left, restore the admin home, "+
-				"and run `haltsafe signer recover --to NEW_ADMIN --former-height HEIGHT` for a new cluster\n"+
+				"an earlier copy of that file allows double signatures: if only backups are left, rotate to a new key\n"+
 				"while a majority runs, `haltsafe signer replace` needs no backup", key.Name, formerHash, RegistryFile)
 		}
 	}

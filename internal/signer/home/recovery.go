@@ -18,7 +18,7 @@ func (h *Home) RecordRecovery() error {
 	if err == nil || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		return nil
 	}
-	return fmt.Errorf("%s has no record of this recovery, so give any later pin there a --former-height: %w", h.Path, err)
+	return fmt.Errorf("%s has no record of this recovery, so never pin another genesis there: %w", h.Path, err)
 }
 
 // HasRecordedRecovery reports whether RecordRecovery has run in this home.

@@ -10,14 +10,16 @@ import (
 // Mark closes the slots that a native key has used for a former genesis.
 type Mark struct {
 	protocol.ProtectionState
-	// UnusedHeights has, by genesis hash, the first height that the operator states the key not to have signed for it.
+	// UnusedHeights has, by genesis hash, the first height that the operator stated the key not to have signed for it.
+	// Only release 0.3.0 created it and LastReset.
 	UnusedHeights map[chain.Hash]int64 `json:"unused_heights,omitempty"`
 	LastReset     Reset                `json:"last_reset,omitzero"`
 }
 
-// Reset is the change of genesis that took a key to the pinned one.
+// Reset is the change of genesis with which release 0.3.0 took a key to the pinned one. That release could undo the
+// change and repeat it, so a copy of a registry with a Reset may lack later marks. The next pin ends the Reset.
 type Reset struct {
-	// Revision is that of the TrustRoot for which this holds. Any other pin may have let the former chain continue.
+	// Revision is that of the TrustRoot for which this holds.
 	Revision          uint64     `json:"revision"`
 	FormerGenesisHash chain.Hash `json:"former_genesis_hash"`
 	// IsHeightStated means that the entry of FormerGenesisHash in Mark.UnusedHeights was stated for this change.
@@ -34,12 +36,17 @@ func (r Reset) getRank() uint64 {
 	return 2*r.Revision + 1
 }
 
-// GetLastReset returns the Reset of key that holds for the current pin of its chain, or the zero value.
-func (r *Registry) GetLastReset(key Key) Reset {
+// GetFormerGenesisHash returns that of the Reset of key that holds for the current pin of its chain, or zero.
+func (r *Registry) GetFormerGenesisHash(key Key) chain.Hash {
 	if reset := r.Marks[key.ID()].LastReset; reset.Revision == r.TrustRoots[key.ChainID].Revision {
-		return reset
+		return reset.FormerGenesisHash
 	}
-	return Reset{}
+	return chain.Hash{}
+}
+
+// IsAboveFirstHeight reports whether the key may have signed above height 1 for any genesis.
+func (m Mark) IsAboveFirstHeight() bool {
+	return m.HighWaterMark.Height > 1 || m.GetMinimumHeight(chain.Hash{}) > 0
 }
 
 // GetMinimumHeight is Mark.GetMinimumHeight for the pinned genesis of the key with id.

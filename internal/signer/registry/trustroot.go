@@ -10,7 +10,8 @@ import (
 type TrustRoot struct {
 	// Revision counts the administrator's pins. It is zero for a root that came from an old log or from another cluster.
 	Revision uint64 `json:"revision"`
-	// AllowsReset lets a replica discard the state of keys that have signed above height 1 for another genesis.
+	// AllowsReset makes a replica follow this pin although its log shows blocks of another genesis. Only releases up to
+	// 0.3.0 set it, and a replica may have been stopped since.
 	AllowsReset bool `json:"allows_reset,omitempty"`
 	proof.TrustRoot
 }

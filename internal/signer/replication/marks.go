@@ -3,7 +3,6 @@ package replication
 import (
 	"fmt"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -63,22 +62,4 @@ func (r nativePolicy) initializeKey(key *keyState, command *protocol.Initialize)
 		r.emitEvent(key, EventTrustRoot, fmt.Sprintf("mark %v is above the trusted height", key.GetHighWaterMark()))
 	}
 	return err
-}
-
-// ReadMarks returns what a pin needs of the status of each key in the log of a stopped replica.
-func ReadMarks(clusterID chain.Hash, records [][]byte) (map[protocol.KeyID]*protocol.KeyStatus, error) {
-	r := &Replica{process: safety.Process{ClusterID: clusterID}}
-	r.logState = newLogState(&r.process)
-	if err := r.replayLog(records); err != nil {
-		return nil, err
-	}
-	statuses := map[protocol.KeyID]*protocol.KeyStatus{}
-	for id, key := range r.records {
-		statuses[id] = &protocol.KeyStatus{
-			ProtectionState: key.GetProtectionState(), GenesisHash: key.GetGenesisHash(),
-			HasFinalMark: key.HasFinalMark(false), FormerGenesisHashes: r.listFormerGenesisHashes(key),
-			HasUnknownForeignHeight: key.HasUnknownForeignHeight(),
-		}
-	}
-	return statuses, nil
 }

@@ -64,7 +64,7 @@ func (r *Replica) findProtectedGenesis(state *chainState, pinnedHash chain.Hash)
 		if protected.ChainID != state.id {
 			continue
 		}
-		if key := r.records[protected.ID()]; key != nil && key.GetHighWaterMark().Height > 1 {
+		if key := r.records[protected.ID()]; key != nil && state.mayHaveBlock(key) {
 			// A log of format version 1 has no root, and its keys may name several genesis hashes.
 			loggedHash := cmp.Or(state.root.GenesisHash, key.GetGenesisHash())
 			if loggedHash == pinnedHash {
@@ -74,6 +74,12 @@ func (r *Replica) findProtectedGenesis(state *chainState, pinnedHash chain.Hash)
 		}
 	}
 	return protectedHash
+}
+
+// mayHaveBlock also counts a precommit of key for block 1, which may have completed its commit.
+func (s *chainState) mayHaveBlock(key *keyState) bool {
+	record := key.GetProtectionState()
+	return record.HighWaterMark.Height > 1 || record.Lock.Height > 0 || s.certificates[protocol.KindCommit].Height > 0
 }
 
 // markAmbiguousChains keeps AddKey from binding a chain to the genesis of one key, which would relaunch the others.

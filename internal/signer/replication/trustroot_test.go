@@ -60,18 +60,23 @@ func TestPinningFinalGenesisRelaunchesKey(t *testing.T) {
 	requireSigned(t, replicas[indexA], newPrevote(2, 1, blockY))
 }
 
-func TestForeignPinRelaunchesProtectedKeyOnlyAtFirstHeight(t *testing.T) {
+func TestForeignPinRelaunchesProtectedKeyOnlyBeforeFirstPrecommit(t *testing.T) {
 	for _, test := range []struct {
-		height                 int64
+		vote                   protocol.VoteRequest
 		isProtected, isRefused bool
-	}{{1, true, false}, {2, false, false}, {2, true, true}} {
+	}{
+		{newPrevote(1, 1, blockX), true, false},
+		{newPrecommit(1, 0, blockX), true, true},
+		{newPrecommit(2, 0, blockX), false, false},
+		{newPrecommit(2, 0, blockX), true, true},
+	} {
 		world, cluster, a, _, _ := startTrio(t, testKey)
 		if test.isProtected {
 			cluster.Configure = func(config *replication.Config) { config.ProtectedKeys = []protocol.Key{testKey.Key} }
 		}
-		requireSigned(t, a, newPrecommit(test.height, 0, blockX))
+		requireSigned(t, a, test.vote)
 		expected, expectedRoots := getStatus(a), a.GetTrustRoots()
-		require.NotZero(t, expected.Lock)
+		require.Equal(t, test.vote.Step == chain.StepPrecommit, expected.Lock.Height > 0)
 
 		foreign := prooftest.NewChain(chaintest.NewChain(1, 2, 3)).State
 		world.PinTrustRoot(foreign)
@@ -95,7 +100,7 @@ func TestForeignPinRelaunchesProtectedKeyOnlyAtFirstHeight(t *testing.T) {
 		require.Equal(t, expected.ProtectionState, getStatus(replicas[indexA]).ProtectionState)
 		require.Equal(t, protocol.StateIntact, connectNode(replicas[indexA]).status.State)
 		proveHalt(0, replicas[:indexW]...)
-		requireSigned(t, replicas[indexA], newPrevote(test.height+1, 1, blockY))
+		requireSigned(t, replicas[indexA], newPrevote(test.vote.Height+1, 1, blockY))
 	}
 }
 
