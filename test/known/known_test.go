@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -49,10 +50,8 @@ var expectedFailures = map[string]expectedFailure{
 	"rotation_at_bare_quorum.py":       {symptom: `the chain halted until the fourth validator returned`},
 	"silent_replica.py":                {symptom: `with a and w running, the key missed heights`, isRace: true},
 	"stock_copy_of_earlier_release.py": {symptom: `votes with two timestamps: `, isRace: true},
-	"pending_lost_in_joint_crash.py":   {symptom: `10 blocks after .* transfer is unknown`, isRace: true},
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"replay_before_snapshot.py":        {symptom: `the node waits: .*OfferSnapshot returned REJECT`},
-	"order_after_crash.py":             {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
 	"order_after_failover.py":          {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
 	"write_after_refused_burst.py":     {symptom: `\d+ of \d+ accepted valid writes are uncommitted`, isRace: true},
 	"omitted_burst.py":                 {symptom: `\d+ blocks were empty despite an accepted write`, isRace: true},
@@ -70,9 +69,20 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_repeated_recovery.py":       {symptom: `the key is still activated after the repetition: False`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 
-	"order_after_shared_transaction.py":   {symptom: `a write executed before \d+ earlier`, isRace: true},
 	"snapshot_across_postponed_reset.py":  {symptom: `[1-9]\d* slots were signed twice`},
 	"stock_recovery_from_older_backup.py": {symptom: `the old cluster has the record of the recovery: False`},
+}
+
+// regressionScripts share the harness of the expected failures, but must pass.
+var regressionScripts = []string{
+	"order_after_crash.py", "order_after_shared_transaction.py", "pending_lost_in_joint_crash.py",
+}
+
+func runScript(t *testing.T, script, binDirectory string) ([]byte, error) {
+	// The script has its own timeout, and must live to stop its processes.
+	output, err := exec.Command("python3", "-B", script, binDirectory).CombinedOutput()
+	t.Logf("%s", output)
+	return output, err
 }
 
 func TestKnownIssuesShow(t *testing.T) {
@@ -91,12 +101,18 @@ func TestKnownIssuesShow(t *testing.T) {
 		require.NoError(t, err, "build %s: %s", release, output)
 	}
 
+	for _, script := range regressionScripts {
+		t.Run(strings.TrimSuffix(script, ".py"), func(t *testing.T) {
+			t.Parallel()
+			output, err := runScript(t, script, binDirectory)
+			require.NoError(t, err)
+			require.Regexp(t, `(^|\n)PASS: .*\n$`, string(output))
+		})
+	}
 	for script, expected := range expectedFailures {
 		t.Run(strings.TrimSuffix(script, ".py"), func(t *testing.T) {
 			t.Parallel()
-			// The script has its own timeout, and must live to stop its processes.
-			output, err := exec.Command("python3", "-B", script, binDirectory).CombinedOutput()
-			t.Logf("%s", output)
+			output, err := runScript(t, script, binDirectory)
 			if err == nil && expected.isRace {
 				t.Skip("the race did not occur")
 			}
@@ -112,6 +128,9 @@ func TestEveryScriptRunsAndIsInTheReadme(t *testing.T) {
 	scripts, err := filepath.Glob("*.py")
 	require.NoError(t, err)
 	for _, script := range scripts {
+		if slices.Contains(regressionScripts, script) {
+			continue
+		}
 		assert.Contains(t, expectedFailures, script)
 		assert.True(t, strings.Contains(string(readme), "(test/known/"+script+")"), "README.md does not link %s", script)
 	}
