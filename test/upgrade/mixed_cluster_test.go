@@ -22,6 +22,15 @@ func (n *stockNetwork) requireRefusal() {
 		upgradeStep)
 }
 
+// waitForAnyPrecommit also accepts one for nil, since all votes of an election can be nil.
+func (n *stockNetwork) waitForAnyPrecommit(description string) {
+	height := getHeight(n.t, n.getClient(0)) + 3
+	shell.WaitUntil(n.t, description, func() bool {
+		height++
+		return hasPrecommit(n.t, n.getClient(0), n.key, height)
+	})
+}
+
 // Replicas of 0.2.0 would not enforce the lock of a precommit that an upgraded replica signs.
 func TestUpgradedReplicaSignsNothingWithSecondRelease(t *testing.T) {
 	n, killCluster := startStockNetwork(t, secondRelease)
@@ -51,7 +60,7 @@ func TestUpgradedReplicaSignsNothingWithSecondRelease(t *testing.T) {
 
 	killCluster()
 	n.startCluster("main")
-	n.waitForPrecommit("the key signs after the upgrade step")
+	n.waitForAnyPrecommit("the key signs after the upgrade step")
 }
 
 // A replica of 0.2.0 takes an election vote for another signer's precommit, and would stop the key on its peers.
@@ -64,8 +73,8 @@ func TestReplicaOfSecondReleaseCannotStopUpgradedKey(t *testing.T) {
 	n.startReplicas("main", "a", "w")
 	n.requireRefusal()
 
-	n.waitForPrecommit("the key casts an election vote")
-	n.waitForPrecommit("the key votes again after replica b could read that vote")
+	n.waitForAnyPrecommit("the key casts an election vote")
+	n.waitForAnyPrecommit("the key votes again after replica b could read that vote")
 	status, _ := n.Try("haltsafe signer status --json --home main/admin") // This fails until the key has a lease.
 	require.Contains(t, status, upgradeStep)
 	require.NotContains(t, status, "another signer")

@@ -59,8 +59,6 @@ type ReplicaStatus struct {
 	protocol.Status
 	Version string        `json:"version"`
 	Uptime  time.Duration `json:"uptime_ns"`
-	// ProtocolVersion is that of the connection on which the status has arrived. The receiver sets it.
-	ProtocolVersion int `json:"-"`
 	// Location is the host name and the path of the replica's home.
 	Location string `json:"location,omitempty"`
 	// Serial and TLSKey are those of the replica's certificate.

@@ -55,27 +55,10 @@ func (h *Home) CheckCertificate(subject pki.Subject) error {
 func (h *Home) SignUpdate(update Update) Update {
 	if h.HoldsKeys() {
 		author := h.GetCredential()
-		version2Signature := author.SignDocument(protocol.EncodeJSON(update.Registry.ConvertToVersion2())).Signature
 		update.Signed = author.SignDocument(protocol.EncodeJSON(update.Registry))
-		update.Signed.Version2Signature = version2Signature
 		decodedRegistries.Add(sha256.Sum256(update.Signed.Content), update.Registry)
 	}
 	return update
-}
-
-// ConvertToVersion2 returns the update for a replica of the previous release.
-func (u Update) ConvertToVersion2() Update {
-	u.Registry = u.Registry.ConvertToVersion2()
-	if document := u.Signed; document != nil && document.Version2Signature != (chain.Signature{}) {
-		u.Signed = nil
-		if signed, err := decodeRegistry(document.Content); err == nil {
-			u.Signed = &pki.Document{
-				Content:     protocol.EncodeJSON(signed.ConvertToVersion2()),
-				Certificate: document.Certificate, Signature: document.Version2Signature,
-			}
-		}
-	}
-	return u
 }
 
 // verifySignedRegistry returns nil unless a current key holder or administrator signed document.
@@ -97,12 +80,16 @@ func (h *Home) verifySignedRegistry(document *pki.Document) *registry.Registry {
 
 // readSignedRegistry returns what a witness relays, or nil.
 func (h *Home) readSignedRegistry() (*pki.Document, error) {
-	var document pki.Document
-	err := configfile.ReadJSON(h.Join(signedRegistryFile), &document)
+	var stored struct {
+		pki.Document
+		// Release 0.3.0 stored this field, which is ignored.
+		Version2Signature chain.Signature `json:"version_2_signature"`
+	}
+	err := configfile.ReadJSON(h.Join(signedRegistryFile), &stored)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return &document, err
+	return &stored.Document, err
 }
 
 // storeSignedRegistry makes a witness keep document if it extends the stored one. The author of one that lacks a

@@ -5,8 +5,7 @@ import (
 	"fmt"
 )
 
-// OmitSignedRegistry returns the update for a connection of the current version: without Registry, if Signed has the
-// same entries.
+// OmitSignedRegistry returns the update as it is sent: without Registry, if Signed has the same entries.
 func (u Update) OmitSignedRegistry() Update {
 	if u.Signed == nil {
 		return u

@@ -63,8 +63,6 @@ type Document struct {
 	Content     []byte          `json:"content"`
 	Certificate []byte          `json:"certificate"`
 	Signature   chain.Signature `json:"signature"`
-	// Version2Signature, if set, is the author's signature of Content as converted to registry format version 2.
-	Version2Signature chain.Signature `json:"version_2_signature,omitzero"`
 }
 
 // SignDocument signs content with the credential's TLS key.

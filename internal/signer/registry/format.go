@@ -61,15 +61,3 @@ func decodeVersion1(text []byte) (*Registry, error) {
 	}
 	return converted, nil
 }
-
-// ConvertToVersion2 returns the entries that a replica of the previous release can store without dropping a field.
-func (r *Registry) ConvertToVersion2() *Registry {
-	credentials := make(map[string]Credential, len(r.Credentials))
-	for serial, credential := range r.Credentials {
-		credentials[serial] = Credential{Subject: credential.Subject, Revoked: credential.Revoked}
-	}
-	return &Registry{
-		Version: compatibleFormatVersion, Cluster: r.Cluster, Credentials: credentials, Attachments: r.Attachments,
-		TrustRoots: r.TrustRoots, StockRoots: r.StockRoots,
-	}
-}

@@ -138,12 +138,12 @@ func (s *server) sendRegistryToPeers() {
 		s.mutex.Lock()
 		links := slices.Clone(s.peers[index])
 		s.mutex.Unlock()
-		encodings := map[int][]byte{}
+		var encoded []byte
 		for _, link := range links {
-			if encodings[link.connection.Version] == nil {
-				encodings[link.connection.Version] = s.encodeRegistry(link.connection)
+			if encoded == nil {
+				encoded = s.encodeRegistry(link.connection)
 			}
-			link.connection.Send(transport.KindRegistry, encodings[link.connection.Version])
+			link.connection.Send(transport.KindRegistry, encoded)
 		}
 	}
 }
@@ -156,14 +156,6 @@ func (s *server) encodeRegistry(peer *transport.Connection) []byte {
 	}
 	if !update.Registry.MayHoldKeys(peer.Remote) {
 		update = s.home.SignUpdate(update)
-	}
-	return encodeUpdate(update, peer.Version)
-}
-
-// encodeUpdate uses the registry format that a peer with protocolVersion of transport.Signing accepts.
-func encodeUpdate(update home.Update, protocolVersion int) []byte {
-	if protocolVersion < transport.Signing.MaxVersion {
-		return protocol.EncodeJSON(update.ConvertToVersion2())
 	}
 	return protocol.EncodeJSON(update.OmitSignedRegistry())
 }
@@ -218,7 +210,7 @@ func (s *server) handlePeerUpdate(ctx context.Context, connection *transport.Con
 	}
 	reply, err := s.home.NewUpdate(update.MissingKeys)
 	if len(reply.Seeds) > 0 {
-		connection.Send(transport.KindRegistry, encodeUpdate(reply, connection.Version))
+		connection.Send(transport.KindRegistry, protocol.EncodeJSON(reply.OmitSignedRegistry()))
 	}
 	return err
 }
