@@ -68,7 +68,7 @@ func (v *blockView) isFinal(index int) bool {
 }
 
 var errIncompleteEvents = errors.New("this node lacks the reward and unbonding events of the block, which release " +
-	"229d78f did not store; sync a new archive from block 1 to rebuild them")
+	"0.1.0 did not store; sync a new archive from block 1 to rebuild them")
 
 func (v *blockView) hasUnconfirmedEvents() bool {
 	return errors.Is(v.eventsErr, store.ErrUnconfirmedEvents)
