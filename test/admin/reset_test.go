@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 )
 
 const (
@@ -20,7 +22,7 @@ func (d *deployment) requirePermanentPin(cluster, expectedReason string) {
 	d.t.Helper()
 	home := cluster + "/admin"
 	d.waitForOutput("haltsafe signer status --json --home "+home+" | jq 'all(.replicas[]; .reachable)'", "^true")
-	readPin := "jq -c '[.marks, (.trust_roots[] | .revision, .genesis_hash)]' " + home + "/config/registry.json"
+	readPin := "jq -c '[.marks, (.trust_roots[]? | .revision, .genesis_hash)]' " + home + "/config/registry.json"
 	pin, expectedPin := "haltsafe signer pin --genesis draft.json --stop-signing --home "+home, d.Run(readPin)
 	d.Run(writeDraft)
 	d.requireFailure(pin, expectedReason)
@@ -97,4 +99,36 @@ func TestClusterLostBeforeLaunchRefusesCorrection(t *testing.T) {
 	d.stop("primary")
 	d.start("main/a")
 	d.requirePermanentPin("main", "another cluster may have signed")
+}
+
+func TestKeyThatNamesItsGenesisRefusesAnother(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.startCluster("spare", "a")
+	d.Run(writeDraft + `
+		haltsafe key export validator --home $ADMIN --format haltsafe --state-file state.json
+		haltsafe signer backup --home $ADMIN --output admin.backup
+		haltsafe signer restore admin.backup --home restored
+		haltsafe signer pin --home spare/admin --genesis draft.json`)
+	privateKey, err := interchange.ReadKey(interchange.FormatTmkms, d.Join("consensus.key"))
+	require.NoError(t, err)
+	require.NoError(t, interchange.WriteKey(interchange.FormatHaltsafe, d.Join("key.json"), privateKey))
+	d.stop("main/a")
+	const importKey = "haltsafe key import validator --format haltsafe --key-file key.json --state-file state.json " +
+		"--chain-id " + chainID + " --home "
+	d.requireFailure("haltsafe signer recover --home restored --to spare/admin --prepare", "may have signed for")
+	d.requireFailure(importKey+"spare/admin", "metadata.genesis_hash")
+
+	d.Run(importKey + "$NEW_ADMIN")
+	d.requirePermanentPin("next", "shows a block")
+	d.pinGenesis("next")
+}
+
+func TestRemovalNeedsBackupThatNamesGenesis(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
+	publicKey := d.generateKey("main")
+	d.Run("haltsafe signer backup --home $ADMIN --output admin.backup")
+	d.configureChainWithKey(publicKey, minorPower)
+	d.requireFailure("haltsafe key remove validator --home $ADMIN --yes --backup admin.backup", "before the pin")
 }

@@ -79,7 +79,7 @@ func TestBackupIsWrittenThroughSymbolicLink(t *testing.T) {
 	require.NoError(t, c.admin.home.WriteBackup(c.join("link")))
 	hasKey, err := c.admin.openBackup(archivePath)
 	require.NoError(t, err)
-	require.True(t, hasKey(key.PublicKey))
+	require.True(t, hasKey(key))
 }
 
 func TestRemovalRefusesBackupWithFormerPassphrase(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -112,6 +113,12 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 			)
 		default:
 			key = existing
+		}
+		if record := imported.Record; record != nil && !key.Stock {
+			// The hash alone verifies nothing, but it excludes a later pin of another genesis.
+			if err := next.adoptTrustRoot(current, key, proof.TrustRoot{GenesisHash: record.GenesisHash}); err != nil {
+				return nil, nil, err
+			}
 		}
 		keys[index] = key
 		owners[key.Name] = key.ID()

@@ -24,8 +24,6 @@ type MigrateOptions struct {
 	Keys []string
 	// HasNoOtherSigner is the statement that lets a recovery take Keys although they may be in use elsewhere.
 	HasNoOtherSigner bool
-	// FormerHeight is never set.
-	FormerHeight *int64
 	// BundleDirectory, if set, receives NAME.json for each key that is handed over during a halt.
 	BundleDirectory string
 	// ReportProgress, if set, is called on each change, with what each unfinished key is waiting for.

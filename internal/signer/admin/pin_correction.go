@@ -49,6 +49,8 @@ func (r chainRecords) checkNoBlock() error {
 		case key.ChainID != r.chainID || key.Stock:
 		case r.contents.Marks[id].IsAboveFirstHeight() || slices.ContainsFunc(r.statuses[id], mayShowBlock):
 			return fmt.Errorf("the record of key %q shows a block, or a precommit for one", key.Name)
+		case r.contents.Marks[id].LastReset != registry.Reset{} && r.contents.Marks[id].HighWaterMark.Height > 0:
+			return fmt.Errorf("release 0.3.0 changed the genesis of key %q, which may have lost a lock", key.Name)
 		case key.Removed:
 			return fmt.Errorf("key %q was removed, and may have signed", key.Name)
 		}

@@ -16,11 +16,6 @@ import (
 func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOptions) ([]registry.Key, error) {
 	cluster := lost.GetRegistry().Cluster
 	if cluster.ID == target.GetRegistry().Cluster.ID {
-		if options.FormerHeight != nil && *options.FormerHeight != 0 {
-			return nil, errors.New("--former-height needs --to with another cluster, so nothing was changed: " +
-				"to close those heights on this one, stop the keys' nodes, " +
-				"and repeat `haltsafe signer pin` with --stop-signing and --former-height")
-		}
 		return lost.findRetainedKeys(ctx, target, options.Keys)
 	}
 	areRemoved, err := lost.checkRemovedKeys(ctx, options)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -47,7 +46,7 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 		var errs []error
 		for _, key := range status.Keys {
 			if next.Keys[key.ID()].Removed {
-				hasCopy := isRetained[key.PublicKey] || isInBackup(key.PublicKey)
+				hasCopy := isRetained[key.PublicKey] || isInBackup(key.Key)
 				errs = append(errs, key.checkRemovable(hasCopy, mayHaveSigned(current, key.Key)))
 			}
 		}
@@ -62,16 +61,28 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 	return absent, nil
 }
 
-// openBackup returns a function that reports whether a key can be decrypted from the backup at path, which may be "".
-func (a *Admin) openBackup(path string) (hasKey func(chain.PublicKey) bool, err error) {
+// openBackup returns a function that reports whether the backup at path, which may be "", can replace a key. It must
+// decrypt the key, and name its genesis hash: a key that returns without one could sign for a second genesis.
+func (a *Admin) openBackup(path string) (hasKey func(registry.Key) bool, err error) {
 	if path == "" {
-		return func(chain.PublicKey) bool { return false }, nil
+		return func(registry.Key) bool { return false }, nil
 	}
 	backup, err := home.ReadBackup(path, a.options.ReadSecret)
 	if err != nil {
 		return nil, err
 	}
-	return backup.OpenKeys(a.options.ReadSecret)
+	canDecrypt, err := backup.OpenKeys(a.options.ReadSecret)
+	if err != nil {
+		return nil, err
+	}
+	archived, err := registry.Decode(backup[home.RegistryFile])
+	if err != nil {
+		return nil, fmt.Errorf("%s in the backup: %w", home.RegistryFile, err)
+	}
+	return func(key registry.Key) bool {
+		pinned, isPinned := a.GetRegistry().TrustRoots[key.ChainID]
+		return canDecrypt(key.PublicKey) && (!isPinned || archived.TrustRoots[key.ChainID].GenesisHash == pinned.GenesisHash)
+	}, nil
 }
 
 // checkRemovedKeys reports whether the replicas have removed the named keys, which this home still holds because it
@@ -154,5 +165,5 @@ func (r KeyReport) checkRemovable(hasCopy, mayHaveSigned bool) error {
 		return nil
 	}
 	return fmt.Errorf("this cluster may have the last copy of key %q: run `haltsafe signer backup`, and repeat "+
-		"with --backup FILE", r.Name)
+		"with --backup FILE; a backup from before the pin of its genesis does not count", r.Name)
 }

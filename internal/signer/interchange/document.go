@@ -145,7 +145,7 @@ func decodeDocument(text []byte, expected Chain, publicKey chain.PublicKey) (Rec
 	case !metadata.GenesisHash.IsZero() && !expected.GenesisHash.IsZero() && metadata.GenesisHash != expected.GenesisHash:
 		return Record{}, fmt.Errorf("metadata.genesis_hash is %v, expected %v", metadata.GenesisHash, expected.GenesisHash)
 	}
-	var merged Record
+	merged := Record{GenesisHash: decoded.Metadata.GenesisHash}
 	for index, entry := range decoded.Data {
 		record, err := entry.toRecord(expected.ID)
 		if err != nil {

@@ -54,6 +54,8 @@ type Chain struct {
 // except that LastIssued, the message at HighWaterMark, may be signed again.
 type Record struct {
 	PublicKey chain.PublicKey
+	// GenesisHash is the one that the record's files name, or zero.
+	GenesisHash chain.Hash
 	protocol.ProtectionState
 	LastIssued *protocol.SignPayload
 	// Signature is that of LastIssued, if it is known.
@@ -94,6 +96,9 @@ func ReadRecord(format Format, paths []string, expected Chain, publicKey chain.P
 			return Record{}, fmt.Errorf("read %s as %s state: %w", path, format, err)
 		}
 		merged = merged.Merge(record)
+		if !record.GenesisHash.IsZero() {
+			merged.GenesisHash, expected.GenesisHash = record.GenesisHash, record.GenesisHash
+		}
 	}
 	if merged.HighWaterMark.Height == 0 && merged.FencedRounds.Height == 0 {
 		return Record{}, fmt.Errorf("%w for key %v in %v: a file at height 0 may have been reset", ErrNoHistory,

@@ -117,6 +117,7 @@ func requireRoundTrip(t *testing.T, source Chain, record Record) {
 	requireSchema(t, exported)
 	imported, err := ReadRecord(FormatHaltsafe, []string{path}, source, record.PublicKey)
 	require.NoError(t, err)
+	record.GenesisHash = source.GenesisHash
 	require.Equal(t, record, imported)
 	require.ErrorContains(t, WriteRecords(FormatHaltsafe, path, source, Record{PublicKey: record.PublicKey}), "is above")
 	require.ErrorContains(

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+func TestCorrectionNeedsRecordsThatWouldShowBlock(t *testing.T) {
+	key := registry.Key{Name: "native", ChainID: testChainID}
+	prevote := protocol.ProtectionState{HighWaterMark: chain.Position{Height: 1, Round: 3, Step: chain.StepPrevote}}
+	complete := protocol.KeyStatus{HasFinalMark: true}
+	for name, test := range map[string]struct {
+		isSecondRestored bool
+		third            protocol.KeyStatus
+		mark             registry.Mark
+		expectedError    string
+	}{
+		"prevote":  {third: protocol.KeyStatus{ProtectionState: prevote}},
+		"restored": {isSecondRestored: true, expectedError: "no majority"},
+		"commit":   {third: protocol.KeyStatus{ShownHeight: 2}, expectedError: "shows a block"},
+		"precommit": {
+			third:         protocol.KeyStatus{ProtectionState: protocol.ProtectionState{Lock: protocol.Lock{Height: 1}}},
+			expectedError: "shows a block",
+		},
+		"recovery": {third: protocol.KeyStatus{HasUnknownForeignHeight: true}, expectedError: "another cluster"},
+		"stated height": {
+			mark: registry.Mark{UnusedHeights: map[chain.Hash]int64{{3}: 9}}, expectedError: "shows a block",
+		},
+		"earlier reset": {
+			mark:          registry.Mark{ProtectionState: prevote, LastReset: registry.Reset{FormerGenesisHash: chain.Hash{2}}},
+			expectedError: "lost a lock",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			contents := (&registry.Registry{Cluster: registry.Cluster{Members: make([]registry.Member, 3)}}).NewChange()
+			contents.Keys[key.ID()], contents.Marks[key.ID()] = key, test.mark
+			contents.TrustRoots[testChainID] = registry.TrustRoot{TrustRoot: proof.TrustRoot{GenesisHash: chain.Hash{1}}}
+			records := chainRecords{contents: contents, chainID: testChainID, keys: []registry.Key{key}}
+			records.statuses = map[protocol.KeyID][]*protocol.KeyStatus{
+				key.ID(): {&complete, {HasFinalMark: !test.isSecondRestored}, &test.third},
+			}
+			next := &change{Registry: contents.NewChange()}
+			err := next.planPin(records, proof.TrustRoot{GenesisHash: chain.Hash{2}}, PinOptions{WasNeverLaunched: true})
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, prevote, next.Marks[key.ID()].ProtectionState)
+		})
+	}
+}
