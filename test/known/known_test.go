@@ -41,7 +41,6 @@ var expectedFailures = map[string]expectedFailure{
 	"new_log_beside_absent_peer.py":    {symptom: `halted with 75% online; resumed after the witness started: True`},
 	"recover_after_relaunch.py":        {symptom: `key signs: True; exit code 1`},
 	"migrate_after_rotation.py":        {symptom: `exit code 1`},
-	"reset_on_lost_cluster.py":         {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"stock_slow_election.py":           {symptom: `has_lease=False after \d+ blocks`, isRace: true},
 	"many_certificates.py":             {symptom: `the peak memory is \d+ MiB`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
@@ -69,7 +68,6 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_repeated_recovery.py":       {symptom: `the key is still activated after the repetition: False`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 
-	"snapshot_across_postponed_reset.py":  {symptom: `[1-9]\d* slots were signed twice`},
 	"stock_recovery_from_older_backup.py": {symptom: `the old cluster has the record of the recovery: False`},
 }
 

@@ -83,7 +83,9 @@ func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 	killRotated()
 	user.Export("NODE", "rotated")
 	user.Export("NEW_CHAIN_ID", "launch-2")
-	user.Run(shell.ReadCodeBlocks(t, page, "Relaunch under a new chain ID")[0])
+	for _, step := range shell.ReadCodeBlocks(t, page, "Relaunch under a new chain ID") {
+		user.Run(step)
+	}
 	startNode(user, "next-node", 3, "--genesis next-genesis.json")
 	waitForBlocks(t, user)
 	require.EqualValues(t, 123, runQuery[client.Account](t, user, "account "+customer).Balance)
