@@ -205,8 +205,8 @@ func testChainContinuesAfterAnUpgradeInMidHeight(t *testing.T, release string) {
 
 // stopAtHaltHeight restarts every node with a halt height in blockCount blocks, and kills all processes there.
 func (n *network) stopAtHaltHeight(blockCount int64) (haltHeight int64, blockHash string, funds []string) {
-	haltHeight = getHeight(n.t, n.getClient(0)) + blockCount
 	n.killProcesses()
+	haltHeight = n.getLastSignedHeight() + blockCount
 	for _, home := range replicaHomes {
 		n.startReplica(home)
 	}

@@ -174,8 +174,16 @@ func (n *network) readPrecommits(minHeight int64) map[string]string {
 	return blocks
 }
 
+// getLastSignedHeight needs no node, whose RPC does not answer at once after a restart.
+func (n *network) getLastSignedHeight() (height int64) {
+	for _, record := range n.readSignatures() {
+		height = max(height, record.height)
+	}
+	return height
+}
+
 func (n *network) waitUntilAllKeysSign() {
-	height := getHeight(n.t, n.getClient(0)) + 3
+	height := n.getLastSignedHeight() + 2
 	shell.WaitUntil(n.t, "every key signs", func() bool { return len(n.readPrecommits(height)) == validatorCount })
 }
 
