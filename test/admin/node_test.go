@@ -43,7 +43,7 @@ func configureFundedChain(t *testing.T, params app.Params) *deployment {
 	require.NoError(t, err)
 	require.NoError(t, node.WriteGenesis(d.Join("genesis.json"), genesis))
 	d.Run("for home in nodes/*; do cp genesis.json $home/config; done")
-	d.pinGenesis("main", "outside")
+	d.correctGenesis("main", "outside")
 	d.Export("OWNER", state.Accounts[0].Address.String())
 	d.Export("VALIDATORS", validator.String())
 	d.Export("RPC", d.getURL("primary"))
@@ -194,4 +194,10 @@ func TestIdlePeerSocketsLeaveDescriptorsForCheckpoints(t *testing.T) {
 		defer socket.Close()
 	}
 	d.waitForPrecommit()
+}
+
+func (d *deployment) correctGenesis(clusters ...string) {
+	for _, cluster := range clusters {
+		d.runf("haltsafe signer pin --home %s/admin --genesis genesis.json --never-launched", cluster)
+	}
 }

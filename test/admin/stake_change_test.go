@@ -24,7 +24,8 @@ func (d *deployment) addStoppedValidator() chain.PublicKey {
 		haltsafe node init --home nodes/newcomer --genesis genesis.json --p2p %s:26656 --rpc %[5]s:26657 \
 			--seed "$(haltsafe node address --home nodes/outsider)" --seed "$(haltsafe node address --home nodes/standby)"`,
 		chainID, d.publicKey, d.getStatus("outside").Keys[0].PublicKey, publicKey, host)
-	d.pinGenesis("main", "outside", "outside-new")
+	d.correctGenesis("main", "outside")
+	d.pinGenesis("outside-new")
 	d.Run("haltsafe signer credential issue newcomer=validator --home outside-new/admin --node-home nodes/newcomer")
 	d.processes["newcomer"] = &process{host: host, commandLine: "haltsafe node start --home nodes/newcomer"}
 	return publicKey
