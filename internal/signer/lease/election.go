@@ -87,17 +87,6 @@ func getVoteTimestamp(commits []ElectionCommit) int64 {
 	return int64(timestamp.Truncate(time.Second)) + electionNanosecond
 }
 
-// awaitsUpgrade reports whether a replica on release 2c8fdea may read the chain. It would take an election vote for
-// another signer's precommit, and stop the key.
-func (h *Holder) awaitsUpgrade() bool {
-	for index, message := range h.listReplicas {
-		if !message.KnowsElections && h.replica.HasNodes[index] {
-			return true
-		}
-	}
-	return false
-}
-
 // getScheduleIndex omits a part of every fourth period, and rarely another. Otherwise a rotation of proposers could
 // give every claim's commit to one that does not wait for the key's precommit.
 func getScheduleIndex(height int64) int64 {
@@ -153,7 +142,7 @@ func hasRecentVote(votes []ElectionCommit, height int64) bool {
 // allowsKind reports whether a precommit without a lease at height may be for nil (isNil) or for a block. It decides
 // from votes, which every copy knows, so that not even two copies that tie sign a double vote.
 //
-// A copy on release 2c8fdea holds no election. It claims at each even height after Length commits without any
+// A copy on release 0.2.0 holds no election. It claims at each even height after Length commits without any
 // precommit of the key, and may then sign either kind at the next height.
 func (t Terms) allowsKind(votes []ElectionCommit, height int64, isNil bool) bool {
 	switch period := getScheduleIndex(height) / periodLength; {

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -36,7 +35,7 @@ type Message struct {
 	NodeLocks NodeLocks `json:"node_locks,omitzero"`
 	// LaggingNode has asked for nil where the key voted for a block.
 	LaggingNode NodeRequest `json:"lagging_node,omitzero"`
-	// KnowsElections is false for release 2c8fdea.
+	// KnowsElections is always true. A replica of 0.3.0 holds no election while a peer with a node omits it.
 	KnowsElections bool `json:"knows_elections,omitempty"`
 }
 
@@ -87,8 +86,6 @@ type Holder struct {
 	terms    Terms
 	view     View
 	baseline baseline
-	// electionVotes has the heights of the latest ones, also once the epoch has a lease.
-	electionVotes [3 * electionVoteCount]ElectionCommit
 	// advanceTime is the Observation.Time at which the view has reached its height.
 	advanceTime int64
 	// heldHeight is that of the last request, if it was held.
@@ -138,23 +135,12 @@ func (h *Holder) changeEpoch(charter Charter) {
 // HandleMessage takes the state of the peer at index.
 func (h *Holder) HandleMessage(index int, message Message) {
 	h.peers[index] = message
-	// A witness reads no commits, but may outlast the key holder that has.
-	for _, vote := range message.Terms.Election.Votes {
-		if vote.Height > 0 {
-			mergeCommits(h.electionVotes[:], []ElectionCommit{{Height: vote.Height}})
-		}
-	}
 	terms := Terms{Stop: message.Terms.Stop}
 	if h.charter.Epoch != 0 && message.Charter.Epoch == h.charter.Epoch {
 		terms = message.Terms
 		h.freedHeight = max(h.freedHeight, message.FreedHeight)
 	} else if height := terms.Stop.Height; terms.Stop.IsActive() && h.terms.ownsCommit(height) {
 		// A replica that was cut off in an older epoch takes this one's precommits for another signer's.
-		h.terms.Stop = h.terms.Stop.merge(Stop{height, height})
-	}
-	if height := terms.Stop.Height; terms.Stop.IsActive() && !h.terms.Stop.IsActive() &&
-		slices.Contains(h.electionVotes[:], ElectionCommit{Height: height}) {
-		// A replica on release 2c8fdea has returned, and has read an election vote.
 		h.terms.Stop = h.terms.Stop.merge(Stop{height, height})
 	}
 	h.terms = h.terms.Merge(terms)
@@ -264,9 +250,8 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 		return Decision{Verdict: VerdictSign, Message: h.getTagEpoch().stampMessage(message)}
 	}
 	claim, isAllowed := h.terms.decideClaim(h.getTagEpoch(), message)
-	isElectionVote := !isClaimHeight(message.Height)
-	if isAllowed && h.replica.ClaimFloor.allows(message.Height) && (!isElectionVote || !h.awaitsUpgrade()) {
-		return Decision{Verdict: VerdictSign, Message: claim, IsElectionVote: isElectionVote}
+	if isAllowed && h.replica.ClaimFloor.allows(message.Height) {
+		return Decision{Verdict: VerdictSign, Message: claim, IsElectionVote: !isClaimHeight(message.Height)}
 	}
 	verdict := VerdictHold
 	var cause string

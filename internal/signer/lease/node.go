@@ -1,7 +1,7 @@
 package lease
 
 // A node ID names a stock node's attachment in its upper half, and one connection to that node in its lower half. An
-// odd ID names no connection, as do all those of release 2c8fdea.
+// odd ID names no connection, as do all those of release 0.2.0.
 const connectionBits = 32
 
 // NewAttachmentID returns the node ID for requests that belong to no connection.

@@ -127,9 +127,7 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	for _, commit := range observation.Commits {
 		if precommit := commit.Precommits[key]; precommit.IsPresent {
 			h.view.PresentHeight = commit.Height
-			if precommit.IsElectionVote() {
-				mergeCommits(h.electionVotes[:], []ElectionCommit{{Height: commit.Height}})
-			} else {
+			if !precommit.IsElectionVote() {
 				h.view.LeaseHeight = commit.Height
 			}
 		}

@@ -8,8 +8,6 @@ type Status struct {
 	Held  Range `json:"held,omitzero"`
 	// IsEpochDurable means that a majority is in Epoch, and has stored its number.
 	IsEpochDurable bool `json:"epoch_durable,omitempty"`
-	// HasEarlierRelease means that a live peer runs release 2c8fdea.
-	HasEarlierRelease bool `json:"earlier_release,omitempty"`
 	// IsCurrent means that the key may sign the chain's next height.
 	IsCurrent bool `json:"current"`
 	Stop      Stop `json:"stop,omitzero"`
@@ -41,7 +39,6 @@ func (h *Holder) GetStatus() Status {
 	status := Status{
 		Epoch: h.charter.Epoch, Held: h.terms.Held, Stop: h.terms.Stop, View: h.getView(),
 		FirstLeaseEnd: h.terms.FirstLeaseEnd, IsEpochDurable: h.isEpochDurable(),
-		HasEarlierRelease: h.countReplicas(func(message Message) bool { return !message.KnowsElections }) > 0,
 	}
 	status.View.IsStale = h.isStale(status.View)
 	height := status.View.Height + 1
@@ -148,14 +145,10 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 				" --trust-rpc`, and restart all replicas",
 		}
 	}
-	condition := fmt.Sprintf("unless the node's clock is %v ahead of the chain's", electionTimeOffset)
-	if h.awaitsUpgrade() {
-		condition = "once every replica with a node is upgraded"
-	}
 	return &Fence{
 		Missing: fmt.Sprintf("a lease, which the key claims after %d commits without it", Length),
-		Remedy: fmt.Sprintf("That takes up to about %d blocks, %s. If the chain stays at block %d, %s",
-			ClaimLength, condition, height, confirmHalt),
+		Remedy: fmt.Sprintf("That takes up to about %d blocks, unless the node's clock is %v ahead of the chain's. "+
+			"If the chain stays at block %d, %s", ClaimLength, electionTimeOffset, height, confirmHalt),
 		Command: resumeAtHeight,
 	}
 }
