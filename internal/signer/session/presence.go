@@ -19,6 +19,9 @@ type presenceTracker struct {
 // startHeight runs at each new height. previous, the state before, is nil at first.
 func (t *presenceTracker) startHeight(previous *chain.State) {
 	view := t.View
+	if previous == nil {
+		t.signer.firstHeight = t.GetHeight()
+	}
 	_, isInLast := t.findOwnVote(view.State.LastValidators, view.LastCommit)
 	// The last commit holds only as many votes as this node has verified, the recorded one all that the proposer had.
 	var isExpected, isRecorded bool

@@ -26,6 +26,8 @@ type signClient struct {
 	hedge    HedgePolicy[*base.Endpoint]
 	// precommits has the results of recent heights, by height modulo its length.
 	precommits [4]protocol.SignResult
+	// firstHeight is that of the session's first view.
+	firstHeight int64
 }
 
 // pendingRequest lives until it has a signature or its height has passed.
@@ -289,7 +291,17 @@ func (c *signClient) describeMiss(commit *chain.VoteGroup) string {
 			return c.describeSilence(request)
 		}
 	}
-	switch result := c.precommits[commit.Height%int64(len(c.precommits))]; {
+	result := c.precommits[commit.Height%int64(len(c.precommits))]
+	// The signer's record has the precommits of an earlier process, and those of the key's other node.
+	for _, signed := range slices.Backward(c.reader.issued) {
+		isPrecommit := signed.Height == commit.Height && signed.Step == chain.StepPrecommit
+		if signed.Message == commit.Message || isPrecommit && result.Requested.Height != commit.Height {
+			result = protocol.SignResult{Requested: signed.Message, Outcome: protocol.OutcomeSigned, Signed: signed}
+		}
+	}
+	switch {
+	case result.Requested.Height != commit.Height && commit.Height <= c.firstHeight:
+		return "the node restarted, and the next proposer had no precommit of the key"
 	case result.Requested.Height != commit.Height:
 		return "the node asked for no precommit: it was behind, or lacked the block"
 	case result.Outcome == protocol.OutcomeExpired:
