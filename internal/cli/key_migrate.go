@@ -39,18 +39,22 @@ func setKeyMoveAction(
 	var sourceHome, targetHome, targetPassphraseFile, credentialDirectory string
 	var prepareOnly bool
 	var timeout time.Duration
-	command.RunE = func(_ *cobra.Command, names []string) error {
+	command.RunE = func(_ *cobra.Command, names []string) (err error) {
 		homeOptions := newSignerOptions(false)
 		source, err := admin.Open(sourceHome, homeOptions)
 		if err != nil {
 			return err
 		}
+		defer func() { source.RecordOutcome(command.Context(), err) }()
 		if targetPassphraseFile != "" {
 			homeOptions.ReadSecret = func() (keystore.Secret, error) { return keystore.ReadSecretFile(targetPassphraseFile) }
 		}
 		target, err := admin.Open(cmp.Or(targetHome, sourceHome), homeOptions)
 		if err != nil {
 			return err
+		}
+		if target.GetRegistry().Cluster.ID != source.GetRegistry().Cluster.ID {
+			defer func() { target.RecordOutcome(command.Context(), err) }()
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()

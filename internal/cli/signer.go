@@ -89,7 +89,9 @@ func setHomeAction(command *cobra.Command, usage string, options *admin.Options,
 		if err != nil {
 			return err
 		}
-		return action(cluster, arguments)
+		err = action(cluster, arguments)
+		cluster.RecordOutcome(command.Context(), err)
+		return err
 	}
 }
 

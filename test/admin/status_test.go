@@ -63,7 +63,7 @@ func TestRunbookExplainsMissedBlockToObserverAfterRestart(t *testing.T) {
 	d.Export("HALTSAFE_PASSPHRASE_FILE", "")
 	output := d.runRunbook("Why did a key miss a block", 0)
 	require.Contains(t, output, missed.Detail)
-	require.Regexp(t, `(?s)a,b,w .*ran: signer set-operator jisoo.*replica started`, output)
+	require.Regexp(t, `(?s)a,b,w .*succeeded: signer set-operator jisoo.*replica started`, output)
 	require.Regexp(
 		t,
 		`validator +signed +\d+ +\d+/0/precommit [0-9A-F]{12}`,

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,9 +20,11 @@ func TestHungJournalDelaysNoCommand(t *testing.T) {
 	c.admin.options.Invocation = control.Invocation{ID: "1", CommandLine: "first"}
 	require.NoError(t, c.admin.SetOperator(t.Context(), "first"))
 	// Opening a pipe for writing blocks until it has a reader.
-	pipePath, segmentPath := c.join("pipe"), c.join("w", home.JournalDirectory, "000000000001.v1")
+	segmentPaths, err := filepath.Glob(c.join("w", home.JournalDirectory, "*.v2"))
+	require.NoError(t, err)
+	require.Len(t, segmentPaths, 1)
+	pipePath, segmentPath := c.join("pipe"), segmentPaths[0]
 	require.NoError(t, unix.Mkfifo(pipePath, 0o600))
-	c.waitUntil("the journal has a segment", func() bool { return getError(os.Stat(segmentPath)) == nil })
 	require.NoError(t, os.Rename(pipePath, segmentPath))
 	defer func() {
 		reader, err := os.OpenFile(segmentPath, os.O_RDWR, 0)

@@ -20,6 +20,8 @@ const StalledWriteThreshold = time.Second
 // Request holds any number of operations. The replica performs them in the order of the fields.
 type Request struct {
 	Invocation Invocation `json:"invocation,omitzero"`
+	// Outcome is set in the last request of Invocation.
+	Outcome *Outcome `json:"outcome,omitempty"`
 	// Lock asks for the replica's lock, which lasts as long as the connection. It excludes only other holders.
 	Lock bool `json:"lock,omitempty"`
 	// Update is merged into the replica's home. The response has the replica's own.
@@ -34,6 +36,8 @@ type Request struct {
 	// StatusKeys, unless it is nil, limits the status to these keys, and leaves out the connections.
 	StatusKeys []protocol.KeyID `json:"status_keys,omitzero"`
 	Journal    *journal.Query   `json:"journal,omitempty"`
+	// JournalExchange is sent only between replicas.
+	JournalExchange *journal.Exchange `json:"journal_exchange,omitempty"`
 }
 
 // Invocation is one run of a command that may change something. All of its requests carry the same value.
@@ -42,12 +46,20 @@ type Invocation struct {
 	CommandLine string `json:"command_line"`
 }
 
+// Outcome is the result of an Invocation. Error is empty if it has succeeded.
+type Outcome struct {
+	Error string `json:"error,omitempty"`
+}
+
 // Response answers a Request. Error is set if any operation failed.
 type Response struct {
 	Error   string          `json:"error,omitempty"`
 	Update  *home.Update    `json:"update,omitempty"`
 	Status  *ReplicaStatus  `json:"status,omitempty"`
 	Journal []journal.Entry `json:"journal,omitempty"`
+	// JournalCoverage accompanies Journal, except from a release before 0.4.0.
+	JournalCoverage *journal.Coverage `json:"journal_coverage,omitempty"`
+	JournalExchange *journal.Exchange `json:"journal_exchange,omitempty"`
 
 	ChainReports []chainwatch.Report `json:"chain_reports,omitempty"`
 	// LockHolder describes the other command that has the lock which the request asked for.

@@ -12,6 +12,7 @@
 //	data/                  protection log (replicas)
 //	marker.json            path of the log's external marker (replicas)
 //	journal/               signatures, missed blocks and commands (replicas)
+//	journal-copies/        the journals of the other replicas (replicas)
 package home
 
 import (
@@ -37,13 +38,14 @@ import (
 
 // Paths inside a home directory.
 const (
-	ConfigFile       = "config/signer.toml"
-	CredentialFile   = "config/credential.pem"
-	ReplicaKeyFile   = "config/replica.key"
-	RegistryFile     = "config/registry.json"
-	KeyDirectory     = "keys"
-	DataDirectory    = "data"
-	JournalDirectory = "journal"
+	ConfigFile           = "config/signer.toml"
+	CredentialFile       = "config/credential.pem"
+	ReplicaKeyFile       = "config/replica.key"
+	RegistryFile         = "config/registry.json"
+	KeyDirectory         = "keys"
+	DataDirectory        = "data"
+	JournalDirectory     = "journal"
+	JournalCopyDirectory = "journal-copies"
 
 	replicaPublicKeyFile = "config/replica.pub"
 	authorityFile        = "config/authority.age"

@@ -20,11 +20,19 @@ type summary struct {
 	FirstHeight int64     `json:"first_height"`
 	LastHeight  int64     `json:"last_height"`
 	Kinds       []Kind    `json:"kinds"`
+	Overflow    overflow  `json:"overflow,omitzero"`
+}
+
+// overflow describes the entries that exceeded maxPendingKeyEntryCount.
+type overflow struct {
+	FirstTime time.Time `json:"first_time"`
+	LastTime  time.Time `json:"last_time"`
+	Keys      []string  `json:"keys"`
 }
 
 // encodeBatch takes records in the order of their times.
-func encodeBatch(records []record, compressor *gzip.Writer) ([]byte, error) {
-	header := summary{FirstTime: records[0].Time, LastTime: records[len(records)-1].Time}
+func encodeBatch(records []record, dropped overflow, compressor *gzip.Writer) ([]byte, error) {
+	header := summary{FirstTime: records[0].Time, LastTime: records[len(records)-1].Time, Overflow: dropped}
 	for _, record := range records {
 		if record.FirstHeight > 0 {
 			header.FirstHeight = min(cmp.Or(header.FirstHeight, record.FirstHeight), record.FirstHeight)
@@ -45,26 +53,26 @@ func encodeBatch(records []record, compressor *gzip.Writer) ([]byte, error) {
 	), err
 }
 
-// searchBatch returns nothing for a line that is torn or damaged.
-func searchBatch(line []byte, query Query) []Entry {
+func decodeSummary(line []byte) (header summary, payload []byte, err error) {
 	encodedHeader, payload, _ := bytes.Cut(line, []byte("\t"))
-	var header summary
-	if json.Unmarshal(encodedHeader, &header) != nil {
-		return nil
-	}
-	hasKind := func(kind Kind) bool { return slices.Contains(header.Kinds, kind) }
-	if !query.overlaps(header.FirstTime, header.LastTime, header.FirstHeight, header.LastHeight) ||
-		len(query.Kinds) > 0 && !slices.ContainsFunc(query.Kinds, hasKind) {
-		return nil
-	}
+	err = json.Unmarshal(encodedHeader, &header)
+	return header, payload, err
+}
+
+func (s summary) canMatch(query Query) bool {
+	hasKind := func(kind Kind) bool { return slices.Contains(s.Kinds, kind) }
+	return query.overlaps(s.FirstTime, s.LastTime, s.FirstHeight, s.LastHeight) &&
+		(len(query.Kinds) == 0 || slices.ContainsFunc(query.Kinds, hasKind))
+}
+
+func decodeRecords(payload []byte) (records []record, err error) {
 	reader, err := gzip.NewReader(base64.NewDecoder(base64.StdEncoding, bytes.NewReader(payload)))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	content, err := io.ReadAll(reader)
-	var records []record
-	if err != nil || json.Unmarshal(content, &records) != nil {
-		return nil
+	if err == nil {
+		err = json.Unmarshal(content, &records)
 	}
-	return query.selectEntries(records)
+	return records, err
 }

@@ -1,9 +1,12 @@
 // Package journal keeps a bounded record of what a replica has signed, which blocks its keys have missed, and which
 // commands it has received. It explains the past to an operator. No signing decision reads it or waits for it.
+//
+// Each replica also keeps a copy of the segments of every other, and a search reports the intervals that it lacks.
 package journal
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -24,6 +27,15 @@ const (
 // Kinds lists every Kind.
 var Kinds = []Kind{KindSigned, KindMissed, KindRefused, KindState, KindCommand}
 
+// Outcome is the result of a command.
+type Outcome string
+
+// The outcomes of a command.
+const (
+	OutcomeSucceeded Outcome = "succeeded"
+	OutcomeFailed    Outcome = "failed"
+)
+
 // MaxQueryLimit bounds the entries of one result.
 const MaxQueryLimit = 10_000
 
@@ -33,6 +45,9 @@ type Event struct {
 	FirstHeight int64  `json:"first_height,omitempty"`
 	LastHeight  int64  `json:"last_height,omitempty"`
 	Detail      string `json:"detail"`
+	// Invocation links the two events of one command. Only the second has an Outcome.
+	Invocation string  `json:"invocation,omitempty"`
+	Outcome    Outcome `json:"outcome,omitempty"`
 }
 
 // Entry is an event of the named key or, if Key is empty, of the whole replica.
@@ -45,12 +60,14 @@ type Entry struct {
 // Query selects the last Limit entries that match all of its fields that are set. Entries of the whole replica match
 // any Key.
 type Query struct {
-	Key    string    `json:"key,omitempty"`
-	Kinds  []Kind    `json:"kinds,omitempty"`
-	Height int64     `json:"height,omitempty"`
-	Since  time.Time `json:"since,omitzero"`
-	Until  time.Time `json:"until,omitzero"`
-	Limit  int       `json:"limit"`
+	// Replica is the one that recorded the entries. The default is the one that answers.
+	Replica string    `json:"replica,omitempty"`
+	Key     string    `json:"key,omitempty"`
+	Kinds   []Kind    `json:"kinds,omitempty"`
+	Height  int64     `json:"height,omitempty"`
+	Since   time.Time `json:"since,omitzero"`
+	Until   time.Time `json:"until,omitzero"`
+	Limit   int       `json:"limit"`
 }
 
 // record is the stored form of an event that any number of keys share, as those of one chain do with each vote.
@@ -59,6 +76,16 @@ type record struct {
 	Event
 	Keys []string `json:"keys"`
 }
+
+// Validate checks q.Limit.
+func (q Query) Validate() error {
+	if q.Limit < 1 || q.Limit > MaxQueryLimit {
+		return fmt.Errorf("limit is %d, expected 1 to %d", q.Limit, MaxQueryLimit)
+	}
+	return nil
+}
+
+func (q Query) matchesKey(key string) bool { return key == "" || key == cmp.Or(q.Key, key) }
 
 func (q Query) overlaps(firstTime, lastTime time.Time, firstHeight, lastHeight int64) bool {
 	return !lastTime.Before(q.Since) && (q.Until.IsZero() || !firstTime.After(q.Until)) &&
@@ -73,7 +100,7 @@ func (q Query) selectEntries(records []record) []Entry {
 			continue
 		}
 		for _, key := range record.Keys {
-			if key == "" || key == cmp.Or(q.Key, key) {
+			if q.matchesKey(key) {
 				entries = append(entries, Entry{record.Time, key, record.Event})
 			}
 		}

@@ -1,53 +1,69 @@
 package journal
 
 import (
-	"bytes"
 	"compress/gzip"
-	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
-
-	"github.com/haltsafe/haltsafe/internal/configfile"
+	"time"
 )
 
 const (
-	// segmentNameFormat carries the format version. Files with other names are neither read nor deleted.
-	segmentNameFormat = "%012d.v1"
-	// segmentCount is the number of files that share the size limit. The oldest is deleted as a whole.
-	segmentCount = 64
 	// Between two flushes a key has at most maxPendingKeyEntryCount entries, so that one node cannot fill the journal.
 	maxPendingKeyEntryCount = 256
 	maxDetailSize           = 2048
 )
 
-// Journal is a directory of segment files. It is safe for concurrent use within one process.
+// Config describes the journal of one replica.
+type Config struct {
+	Replica string
+	// Directory holds the entries of Replica, and CopyDirectory a subdirectory for each other replica.
+	Directory, CopyDirectory string
+	// MaxSize bounds, in bytes, the entries of each replica.
+	MaxSize int64
+	// HasFormerHome means that Replica may have recorded entries even if Directory is empty.
+	HasFormerHome bool
+}
+
+// Journal holds the entries of one replica, and copies of those of the others. It is safe for concurrent use within one
+// process.
 type Journal struct {
-	directory      string
-	maxSegmentSize int64
+	config Config
 
 	mutex   sync.Mutex
+	stores  map[string]*store
 	pending []record
 	// pendingIndexes has the index in pending of each event that keys can share.
 	pendingIndexes map[Event]int
 	pendingCounts  map[string]int
+	overflow       overflow
+	flushedTime    time.Time
 
+	// flushMutex guards writer and compressor. It is taken before mutex.
 	flushMutex sync.Mutex
+	writer     segmentWriter
 	compressor *gzip.Writer
 }
 
-// New returns the journal in directory, which may grow to about maxSize bytes.
-func New(directory string, maxSize int64) *Journal {
-	return &Journal{
-		directory: directory, maxSegmentSize: maxSize / segmentCount,
+// Open starts a segment at now. A failure of the disk shows in Flush and in the gaps.
+func Open(config Config, now time.Time) *Journal {
+	own := &store{directory: config.Directory, maxSize: config.MaxSize}
+	j := &Journal{
+		config: config, stores: map[string]*store{config.Replica: own}, writer: segmentWriter{store: own},
 		pendingIndexes: map[Event]int{}, pendingCounts: map[string]int{}, compressor: gzip.NewWriter(nil),
 	}
+	j.flushedTime = now.UTC()
+	j.writer.openFirstSegment(now, config.HasFormerHome)
+	return j
+}
+
+func (j *Journal) getStore(replica string) *store {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.stores[replica] == nil {
+		j.stores[replica] = &store{directory: filepath.Join(j.config.CopyDirectory, replica), maxSize: j.config.MaxSize}
+	}
+	return j.stores[replica]
 }
 
 // AddEntry queues entry for the next Flush. It never waits for the disk.
@@ -55,12 +71,15 @@ func (j *Journal) AddEntry(entry Entry) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.pendingCounts[entry.Key]++
-	count := j.pendingCounts[entry.Key]
-	if count > maxPendingKeyEntryCount {
+	if excess := j.pendingCounts[entry.Key] - maxPendingKeyEntryCount; excess > 0 {
+		if len(j.overflow.Keys) == 0 {
+			j.overflow.FirstTime = entry.Time.UTC()
+		}
+		if excess == 1 {
+			j.overflow.Keys = append(j.overflow.Keys, entry.Key)
+		}
+		j.overflow.LastTime = getLaterTime(j.overflow.LastTime, entry.Time.UTC())
 		return
-	}
-	if count == maxPendingKeyEntryCount {
-		entry.Event = Event{Kind: KindState, Detail: "too many events: the rest of this interval is not recorded"}
 	}
 	if len(entry.Detail) > maxDetailSize {
 		entry.Detail = entry.Detail[:maxDetailSize] + "..."
@@ -75,13 +94,13 @@ func (j *Journal) AddEntry(entry Entry) {
 	j.pending[index].Keys = append(j.pending[index].Keys, entry.Key)
 }
 
-// Flush makes the queued entries durable. After an error they are lost.
+// Flush makes the queued entries durable. After an error they may be lost, which searches report as a gap.
 func (j *Journal) Flush() error {
 	j.flushMutex.Lock()
 	defer j.flushMutex.Unlock()
 	j.mutex.Lock()
-	records := j.pending
-	j.pending = nil
+	records, dropped := j.pending, j.overflow
+	j.pending, j.overflow = nil, overflow{}
 	clear(j.pendingIndexes)
 	clear(j.pendingCounts)
 	j.mutex.Unlock()
@@ -89,16 +108,35 @@ func (j *Journal) Flush() error {
 		return nil
 	}
 	sortRecords(records)
-	batch, err := encodeBatch(records, j.compressor)
+	batch, err := encodeBatch(records, dropped, j.compressor)
+	if err == nil {
+		err = j.writer.appendBatch(batch, records[0].Time)
+	}
 	if err != nil {
+		j.writer.abandonSegment()
 		return err
 	}
-	file, err := j.openSegment()
-	if err != nil {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.flushedTime = records[len(records)-1].Time
+	return nil
+}
+
+// GetFlushedTime returns the time of the last durable entry, or that of Open if there is none.
+func (j *Journal) GetFlushedTime() time.Time {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.flushedTime
+}
+
+// Close flushes, and records that the process has lost no entry. No entry may be added afterwards.
+func (j *Journal) Close() error {
+	if err := j.Flush(); err != nil {
 		return err
 	}
-	_, err = file.Write(batch)
-	return errors.Join(err, file.Sync(), file.Close())
+	j.flushMutex.Lock()
+	defer j.flushMutex.Unlock()
+	return j.writer.closeSegment(j.writer.active.Load())
 }
 
 func sortRecords(records []record) {
@@ -107,73 +145,4 @@ func sortRecords(records []record) {
 		records[index].Keys = slices.Compact(records[index].Keys)
 	}
 	slices.SortStableFunc(records, func(a, b record) int { return a.Time.Compare(b.Time) })
-}
-
-// openSegment returns the newest segment or, if that is full, a new one in place of the oldest.
-func (j *Journal) openSegment() (*os.File, error) {
-	numbers, err := j.listSegments()
-	if err != nil {
-		return nil, err
-	}
-	newest := slices.Max(append(numbers, 0))
-	if info, err := os.Stat(j.getPath(newest)); err == nil && info.Size() < j.maxSegmentSize {
-		return os.OpenFile(j.getPath(newest), os.O_WRONLY|os.O_APPEND, 0)
-	}
-	for _, number := range numbers[:max(0, len(numbers)+1-segmentCount)] {
-		if err := os.Remove(j.getPath(number)); err != nil {
-			return nil, err
-		}
-	}
-	if err := configfile.WriteFile(j.getPath(newest+1), nil, 0o600); err != nil {
-		return nil, err
-	}
-	return os.OpenFile(j.getPath(newest+1), os.O_WRONLY|os.O_APPEND, 0)
-}
-
-func (j *Journal) getPath(number int) string {
-	return filepath.Join(j.directory, fmt.Sprintf(segmentNameFormat, number))
-}
-
-// listSegments returns the segment numbers in ascending order.
-func (j *Journal) listSegments() ([]int, error) {
-	entries, err := os.ReadDir(j.directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	var numbers []int
-	for _, entry := range entries {
-		prefix, _, _ := strings.Cut(entry.Name(), ".")
-		if number, _ := strconv.Atoi(prefix); entry.Name() == fmt.Sprintf(segmentNameFormat, number) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers, err
-}
-
-// SearchEntries returns the flushed entries that match query, oldest first.
-func (j *Journal) SearchEntries(ctx context.Context, query Query) ([]Entry, error) {
-	if query.Limit < 1 || query.Limit > MaxQueryLimit {
-		return nil, fmt.Errorf("limit is %d, expected 1 to %d", query.Limit, MaxQueryLimit)
-	}
-	numbers, err := j.listSegments()
-	if err != nil {
-		return nil, err
-	}
-	var newestFirst []Entry
-	for index := len(numbers) - 1; index >= 0 && len(newestFirst) < query.Limit && ctx.Err() == nil; index-- {
-		content, err := os.ReadFile(j.getPath(numbers[index]))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for _, line := range slices.Backward(bytes.Split(content, []byte("\n"))) {
-			if len(newestFirst) < query.Limit {
-				entries := searchBatch(line, query)
-				slices.Reverse(entries)
-				newestFirst = append(newestFirst, entries...)
-			}
-		}
-	}
-	entries := newestFirst[:min(len(newestFirst), query.Limit)]
-	slices.Reverse(entries)
-	return entries, ctx.Err()
 }

@@ -12,10 +12,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func openJournal(t testing.TB, replica string, maxSize int64) *Journal {
+	return Open(Config{Replica: replica, Directory: t.TempDir(), CopyDirectory: t.TempDir(), MaxSize: maxSize}, getTime(0))
+}
+
+func getTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
+
+func (j *Journal) getActivePath() string { return j.writer.store.getPath(j.writer.getActiveName()) }
+
+func addHeights(t testing.TB, journal *Journal, firstHeight, lastHeight int64) {
+	for height := firstHeight; height <= lastHeight; height++ {
+		addHeight(t, journal, height, 1)
+	}
+}
+
 func addHeight(t testing.TB, journal *Journal, height int64, keyCount int) {
 	now := time.Unix(height, 0)
 	for _, step := range []string{"prevote", "precommit"} {
-		event := Event{KindSigned, height, height, fmt.Sprintf("%s %x", step, sha256.Sum256(fmt.Append(nil, height)))}
+		event := Event{Kind: KindSigned, FirstHeight: height, LastHeight: height}
+		event.Detail = fmt.Sprintf("%s %x", step, sha256.Sum256(fmt.Append(nil, height)))
 		for index := range keyCount {
 			journal.AddEntry(Entry{now, fmt.Sprint("validator-", index), event})
 		}
@@ -27,22 +42,22 @@ func addHeight(t testing.TB, journal *Journal, height int64, keyCount int) {
 
 func searchEntries(t *testing.T, journal *Journal, query Query) []Entry {
 	query.Limit = cmp.Or(query.Limit, MaxQueryLimit)
-	entries, err := journal.SearchEntries(t.Context(), query)
+	entries, _, err := journal.SearchEntries(t.Context(), query)
 	require.NoError(t, err)
 	return entries
 }
 
 func TestSearchByKeyHeightKindAndTimeAfterTornWrite(t *testing.T) {
-	journal := New(t.TempDir(), 1<<30)
+	journal := openJournal(t, "a", 1<<30)
 	for height := range int64(10) {
 		addHeight(t, journal, height+1, 3)
 	}
-	info, err := os.Stat(journal.getPath(1))
+	info, err := os.Stat(journal.getActivePath())
 	require.NoError(t, err)
-	require.NoError(t, os.Truncate(journal.getPath(1), info.Size()-9))
+	require.NoError(t, os.Truncate(journal.getActivePath(), info.Size()-9))
 
-	journal = New(journal.directory, 1<<30)
-	missed := Entry{time.Unix(20, 0).UTC(), "validator-1", Event{KindMissed, 11, 14, "fenced"}}
+	journal = Open(journal.config, getTime(20))
+	missed := Entry{getTime(20), "validator-1", Event{Kind: KindMissed, FirstHeight: 11, LastHeight: 14, Detail: "fenced"}}
 	journal.AddEntry(missed)
 	require.NoError(t, journal.Flush())
 	require.Len(t, searchEntries(t, journal, Query{}), 5*2*3+1)
@@ -55,35 +70,45 @@ func TestSearchByKeyHeightKindAndTimeAfterTornWrite(t *testing.T) {
 }
 
 func TestOldestEntriesAreDeletedAndUnknownVersionsKept(t *testing.T) {
-	journal := New(t.TempDir(), segmentCount)
-	unknown := filepath.Join(journal.directory, "000000000001.v10")
+	const maxSize = 32 << 10
+	journal := openJournal(t, "a", maxSize)
+	unknown := filepath.Join(journal.config.Directory, "000000000001.v10")
 	require.NoError(t, os.WriteFile(unknown, []byte("future"), 0o600))
 	for height := range int64(5 * (segmentCount + 2)) {
 		addHeight(t, journal, height+1, 1)
 	}
 	entries := searchEntries(t, journal, Query{})
-	require.Len(t, entries, 2*5*segmentCount)
-	require.EqualValues(t, 11, entries[0].FirstHeight)
+	require.Len(t, entries, 2*int(5*(segmentCount+2)-entries[0].FirstHeight+1))
+	segments, err := journal.writer.store.listSegments()
+	require.NoError(t, err)
+	var totalSize int64
+	for _, segment := range segments {
+		totalSize += segment.Size
+	}
+	require.InDelta(t, maxSize, totalSize, 1.1*float64(segments[0].Size))
+	require.Equal(t, []Gap{{Until: entries[0].Time, Cause: GapRetention}}, searchGaps(t, journal, Query{}))
 	require.FileExists(t, unknown)
 }
 
 func TestOneKeyCannotFillJournal(t *testing.T) {
-	journal := New(t.TempDir(), 1<<30)
+	journal := openJournal(t, "a", 1<<30)
 	for index := range 10 * maxPendingKeyEntryCount {
-		journal.AddEntry(Entry{Key: "noisy", Event: Event{Kind: KindRefused, Detail: fmt.Sprint(index)}})
+		journal.AddEntry(Entry{Time: getTime(1), Key: "noisy", Event: Event{Kind: KindRefused, Detail: fmt.Sprint(index)}})
 	}
 	addHeight(t, journal, 5, 1)
 	require.Len(t, searchEntries(t, journal, Query{}), maxPendingKeyEntryCount+2)
+	require.Equal(t, []Gap{{getTime(1), getTime(1), GapOverflow}}, searchGaps(t, journal, Query{Height: 9}))
+	require.Empty(t, searchGaps(t, journal, Query{Key: "validator-0"}))
 }
 
 func BenchmarkHeightOfSixtyKeys(b *testing.B) {
-	journal, height := New(b.TempDir(), 1<<40), int64(0)
+	journal, height := openJournal(b, "a", 1<<40), int64(0)
 	for b.Loop() {
 		height++
 		addHeight(b, journal, height, 60)
 	}
 	require.NoError(b, journal.Flush())
-	info, err := os.Stat(journal.getPath(1))
+	info, err := os.Stat(journal.getActivePath())
 	require.NoError(b, err)
 	b.ReportMetric(float64(info.Size())/float64(height), "bytes/height")
 }

@@ -1,20 +1,15 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
-
-// journalFlushInterval bounds what a crash removes from the journal.
-const journalFlushInterval = 5 * time.Second
 
 // activityTracker remembers the latest signature and refusal of each key.
 type activityTracker struct {
@@ -99,17 +94,6 @@ func (s *server) recordStateChange(id protocol.KeyID, format string, arguments .
 	s.addJournalEntry(id, journal.Event{Kind: journal.KindState, Detail: fmt.Sprintf(format, arguments...)})
 }
 
-func (s *server) runJournalWriter(ctx context.Context) {
-	for platform.Sleep(ctx, journalFlushInterval) {
-		for id, key := range *s.keys.Load() {
-			if key.Stock {
-				s.recordStockMisses(id)
-			}
-		}
-		s.flushJournal()
-	}
-}
-
 // recordStockMisses adds the missed blocks that the replica has read from a stock chain.
 func (s *server) recordStockMisses(id protocol.KeyID) {
 	if status := (stockBackend{s}).GetKeyStatus(id); status != nil {
@@ -132,11 +116,4 @@ func (s *server) recordMiss(id protocol.KeyID, missed protocol.MissedBlocks) {
 	s.addJournalEntry(id, journal.Event{
 		Kind: journal.KindMissed, FirstHeight: missed.FirstHeight, LastHeight: missed.LastHeight, Detail: missed.Reason,
 	})
-}
-
-// flushJournal only logs a failure, because signing does not depend on the journal.
-func (s *server) flushJournal() {
-	if err := s.journal.Flush(); err != nil {
-		s.Logger.Error("cannot write the journal", "error", err)
-	}
 }

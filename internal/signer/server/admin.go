@@ -5,17 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
-	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
@@ -59,7 +55,7 @@ func (s *server) handleRequest(
 ) error {
 	// A key holder stands in for a lost admin home. It has the keys already, so it gains nothing by that.
 	if s.home.GetRegistry().MayHoldKeys(sender) {
-		s.recordInvocation(sender, request.Invocation)
+		s.recordInvocation(sender, request.Invocation, request.Outcome)
 	} else if request.Lock || request.Credential != "" || len(request.Commands) > 0 || request.InspectChain != "" {
 		return fmt.Errorf("%v may only read", sender)
 	}
@@ -76,14 +72,10 @@ func (s *server) handleRequest(
 		}
 	}
 	if err == nil && request.Journal != nil {
-		s.flushJournalWithTimeout()
-		response.Journal, err = s.journal.SearchEntries(ctx, *request.Journal)
-		for index, entry := range response.Journal {
-			// An earlier release stored the password of a URL without a scheme.
-			if entry.Kind == journal.KindCommand {
-				response.Journal[index].Detail = strings.Join(registry.RedactArguments(strings.Split(entry.Detail, " ")), " ")
-			}
-		}
+		err = s.searchJournal(ctx, *request.Journal, response)
+	}
+	if err == nil && request.JournalExchange != nil {
+		err = s.serveExchange(sender, *request.JournalExchange, response)
 	}
 	return err
 }
@@ -130,22 +122,6 @@ func (s *server) applyRequest(
 		response.ChainReports = s.privval.InspectChain(ctx, request.InspectChain)
 	}
 	return s.runCommands(ctx, request.Commands)
-}
-
-// recordInvocation makes a command durable in the journal before its first request takes effect.
-func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocation) {
-	const maxConcurrentInvocationCount = 16
-	s.mutex.Lock()
-	isNew := invocation.CommandLine != "" && !slices.Contains(s.invocations, invocation)
-	if isNew {
-		s.invocations = append(s.invocations[max(0, len(s.invocations)-maxConcurrentInvocationCount):], invocation)
-	}
-	s.mutex.Unlock()
-	if isNew {
-		detail := fmt.Sprintf("%v ran: %s", sender, invocation.CommandLine)
-		s.addJournalEntry(0, journal.Event{Kind: journal.KindCommand, Detail: detail})
-		s.flushJournalWithTimeout()
-	}
 }
 
 func (s *server) replaceCredential(text string) error {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
-
-	"github.com/haltsafe/haltsafe/internal/signer/control"
 )
 
 const (
@@ -53,18 +51,5 @@ func waitForDisk(ctx context.Context, results <-chan error, getPendingWrite func
 				return nil, err
 			}
 		}
-	}
-}
-
-// flushJournalWithTimeout leaves a stalled flush running, because no request depends on the journal.
-func (s *server) flushJournalWithTimeout() {
-	flushed := make(chan struct{})
-	go func() {
-		defer close(flushed)
-		s.flushJournal()
-	}()
-	select {
-	case <-flushed:
-	case <-time.After(control.StalledWriteThreshold):
 	}
 }

@@ -1,0 +1,144 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/journal"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// journalFlushInterval bounds what a crash removes from the journal.
+const journalFlushInterval = 5 * time.Second
+
+// openJournal needs s.restoreEvidence.
+func (s *server) openJournal() {
+	subject := s.home.GetCredential().Subject
+	config := journal.Config{
+		Replica: subject.Name, MaxSize: s.maxJournalSize, HasFormerHome: s.restoreEvidence != "",
+		Directory: s.home.Join(home.JournalDirectory), CopyDirectory: s.home.Join(home.JournalCopyDirectory),
+	}
+	// A replacement revokes the certificate of the former home.
+	for _, credential := range s.configured.Credentials {
+		if credential.Revoked && credential.Role == subject.Role && credential.Name == subject.Name {
+			config.HasFormerHome = true
+		}
+	}
+	s.journal, s.journalCopiers = journal.Open(config, s.Now()), s.newJournalCopiers()
+}
+
+// closeJournal also delivers the last entries if ctx has ended. After a restart, the next incarnation does.
+func (s *server) closeJournal(ctx context.Context) {
+	s.reportJournalResult(s.journal.Close())
+	if ctx.Err() != nil {
+		s.deliverLastEntries(ctx)
+	}
+}
+
+func (s *server) runJournalWriter(ctx context.Context) {
+	for platform.Sleep(ctx, journalFlushInterval) {
+		for id, key := range *s.keys.Load() {
+			if key.Stock {
+				s.recordStockMisses(id)
+			}
+		}
+		s.flushJournal()
+	}
+}
+
+func (s *server) flushJournal() {
+	s.reportJournalResult(s.journal.Flush())
+	for _, copier := range s.journalCopiers {
+		copier.scheduleCopy()
+	}
+}
+
+// reportJournalResult only reports a failure, because signing does not depend on the journal.
+func (s *server) reportJournalResult(err error) {
+	s.journalResult.store(err)
+	if err != nil {
+		s.Logger.Error("cannot write the journal", "error", err)
+		// This entry also makes the next flush try again.
+		s.recordStateChange(0, "could not write the journal: %v", err)
+	}
+}
+
+// flushJournalWithTimeout leaves a stalled flush running, because no request depends on the journal.
+func (s *server) flushJournalWithTimeout() (isComplete bool) {
+	flushed := make(chan struct{})
+	go func() {
+		defer close(flushed)
+		s.flushJournal()
+	}()
+	select {
+	case <-flushed:
+		return true
+	case <-time.After(control.StalledWriteThreshold):
+		return false
+	}
+}
+
+func (s *server) searchJournal(ctx context.Context, query journal.Query, response *control.Response) error {
+	cluster := s.configured.Cluster
+	index, err := cluster.FindMember(cmp.Or(query.Replica, cluster.Members[s.index].Name))
+	if err != nil {
+		return err
+	}
+	var stalledGaps []journal.Gap
+	if index == s.index && !s.flushJournalWithTimeout() {
+		gap := journal.Gap{Since: s.journal.GetFlushedTime(), Cause: journal.GapWriteFailure}
+		if _, isRelevant := gap.Intersect(query.Since, query.Until); isRelevant {
+			stalledGaps = append(stalledGaps, gap)
+		}
+	}
+	entries, coverage, err := s.journal.SearchEntries(ctx, query)
+	if err != nil {
+		return err
+	}
+	for index, entry := range entries {
+		// An earlier release stored the password of a URL without a scheme.
+		if entry.Kind == journal.KindCommand {
+			entries[index].Detail = redactPasswords(entry.Detail)
+		}
+	}
+	coverage.Gaps = append(coverage.Gaps, stalledGaps...)
+	response.Journal, response.JournalCoverage = entries, &coverage
+	return nil
+}
+
+func redactPasswords(text string) string {
+	return strings.Join(registry.RedactArguments(strings.Fields(text)), " ")
+}
+
+// recordInvocation makes a command durable in the journal before its first request takes effect. outcome is nil in
+// all requests but the last.
+func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocation, outcome *control.Outcome) {
+	const maxConcurrentInvocationCount = 16
+	s.mutex.Lock()
+	isNew := invocation.CommandLine != "" && !slices.Contains(s.invocations, invocation)
+	if isNew {
+		s.invocations = append(s.invocations[max(0, len(s.invocations)-maxConcurrentInvocationCount):], invocation)
+	}
+	s.mutex.Unlock()
+	if !isNew && outcome == nil {
+		return
+	}
+	event, text := journal.Event{Kind: journal.KindCommand, Invocation: invocation.ID}, invocation.CommandLine
+	if outcome != nil {
+		event.Outcome = journal.OutcomeSucceeded
+		if outcome.Error != "" {
+			event.Outcome, text = journal.OutcomeFailed, text+": "+redactPasswords(outcome.Error)
+		}
+	}
+	event.Detail = fmt.Sprintf("%v %s: %s", sender, cmp.Or(event.Outcome, "started"), text)
+	s.addJournalEntry(0, event)
+	s.flushJournalWithTimeout()
+}
