@@ -150,14 +150,15 @@ active proctype run_chain() {
 }
 #else
 /*
- * Two rounds of one height on a chain that needs the key. The signer and its node are restored at any moment. A stock
+ * Two rounds of one height on a chain that needs the key. The signer and its node restart or are restored at any
+ * moment. A stock
  * chain has no skip, so the node asks for a slot only once the network has the key's vote in the one before.
  */
 #define SLOTS 4
 #define NO_VOTE 0
 active proctype resume_chain() {
 	byte votes[SLOTS], vote, mark, node_slot, shown_count, restore_count;
-	bool is_fenced, is_stalled;
+	bool is_fenced, is_log_lost, is_stalled;
 	do
 	:: !is_fenced && node_slot < SLOTS && node_slot <= shown_count ->
 		if
@@ -171,21 +172,22 @@ active proctype resume_chain() {
 		fi;
 		node_slot++
 	:: shown_count < SLOTS && votes[shown_count] != NO_VOTE -> shown_count++
-	:: restore_count < 2 -> restore_count++; is_fenced = true; mark = 0; node_slot = 0
-#ifdef VOTE_NOT_SHOWN
+	:: restore_count < 2 -> restore_count++; is_fenced = true; node_slot = 0
+	:: restore_count < 2 -> restore_count++; is_fenced = true; node_slot = 0; mark = 0; is_log_lost = true
+#ifdef RESUME_ON_LOST_LOG
 	:: is_fenced ->
 #else
-	:: is_fenced && (shown_count == SLOTS || votes[shown_count] == NO_VOTE) ->
+	:: is_fenced && !is_log_lost ->
 #endif
-#if defined(BURN_ROUNDS)
+#ifdef BURN_ROUNDS
 		mark = shown_count / 2 * 2 + 4;
-#elif !defined(RESUME_FROM_HEIGHT)
-		mark = shown_count;
+#else
+		mark = (shown_count > mark -> shown_count : mark);
 #endif
 		is_fenced = false
 	:: else -> break
 	od;
-	is_stalled = shown_count < SLOTS;
+	is_stalled = shown_count < SLOTS && !is_log_lost;
 	assert(!is_stalled)
 }
 #endif

@@ -65,6 +65,8 @@ type deployment struct {
 	// no node had either when a stock chain was resumed with a majority of the logs lost.
 	lostLogs  map[string]bool
 	lostVotes map[chain.Signature]bool
+	// movedLogs are the replicas that have changed their path in the same time, and so look like copies.
+	movedLogs map[string]bool
 	// recoveryTargets names the cluster to which an operator has recovered the key of each unreachable one.
 	recoveryTargets map[string]string
 }
@@ -74,6 +76,7 @@ func newDeployment(t *testing.T) *deployment {
 	d := &deployment{
 		Shell: shell.New(t, executable), t: t,
 		processes: map[string]*process{}, lostLogs: map[string]bool{}, lostVotes: map[chain.Signature]bool{},
+		movedLogs:       map[string]bool{},
 		recoveryTargets: map[string]string{},
 	}
 	d.Export("ADMIN", "main/admin")

@@ -51,9 +51,11 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 		timer.addStatus(status)
 		if hasPrecommit() && status.Ready && status.Keys[0].Signing {
 			clear(d.lostLogs)
+			clear(d.movedLogs)
 			return
 		}
 		previousTimes, haltedHeight := problemTimes, getHaltedHeight()
+		timer.endRunAtLostLogHalt(cluster, status, haltedHeight)
 		problemTimes = map[admin.Problem]time.Time{}
 		for _, problem := range status.Problems {
 			problemTimes[problem] = cmp.Or(previousTimes[problem], time.Now())
@@ -74,6 +76,28 @@ type repairTimer struct {
 	elapsed                        time.Duration
 	lastTime                       time.Time
 	lastHeight, electionBlockCount int64
+	// refusedSince is the time from which every status has shown a halt that no resume may end, or zero.
+	refusedSince time.Time
+}
+
+// endRunAtLostLogHalt ends the test, and so runs its deferred checks, if the chain needs a stock key that no resume may
+// unfence. Only the loss or move of two logs may cause that.
+func (r *repairTimer) endRunAtLostLogHalt(cluster string, status admin.Status, haltedHeight string) {
+	isRefused := haltedHeight != "" && slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool {
+		return strings.Contains(problem.Summary, "the chain is waiting for this cluster's keys") &&
+			strings.Contains(problem.Remedy, "A halt after lost logs")
+	})
+	for _, replica := range status.Replicas {
+		isRefused = isRefused && replica.Reachable
+	}
+	if !isRefused {
+		r.refusedSince = time.Time{}
+	} else if r.refusedSince = cmp.Or(r.refusedSince, time.Now()); time.Since(r.refusedSince) > 2*haltDelay {
+		require.Greater(r.t, len(r.lostLogs)+len(r.movedLogs), 1, "a majority has its logs, but may not resume")
+		r.requireFailure(fmt.Sprintf("haltsafe signer resume --home %s/admin --chain-id %s --height %s",
+			cluster, chainID, haltedHeight), "expected a majority")
+		r.t.Skip("the run ends in the documented halt after lost logs")
+	}
 }
 
 func (d *deployment) startRepairTimer() *repairTimer {

@@ -186,6 +186,7 @@ func (r *randomRun) moveReplicas(names []string) {
 	for _, name := range names {
 		r.runf("mv %s %[1]s-moved", r.processes[name].home)
 		r.processes[name].home += "-moved"
+		r.movedLogs[name] = true
 	}
 	r.start(names...)
 }
@@ -274,6 +275,12 @@ func (r *randomRun) exportAndImportKey() {
 	r.exportKey()
 	script := fmt.Sprintf("haltsafe key import validator --stock --chain-id %s --format cometbft --key-file key.json %s "+
 		"--home %s/admin", chainID, r.choose("--no-history", "--state-file state.json"), r.cluster)
+	clear(r.lostLogs)
+	if strings.Contains(script, "--no-history") {
+		for _, name := range r.listReplicas(r.cluster) {
+			r.lostLogs[name] = true
+		}
+	}
 	r.runInterrupted(script)
 	r.Run(script)
 	r.followStatus(r.cluster, nil)
@@ -293,6 +300,7 @@ func (r *randomRun) completeMove(target, script string) {
 		timer.addStatus(r.getStatus(target))
 		require.Less(r.t, timer.elapsed, moveTimeout, "the key has not moved")
 		haltedHeight := getHaltedHeight()
+		timer.endRunAtLostLogHalt(target, r.getStatus(target), haltedHeight)
 		for _, cluster := range []string{r.cluster, target} {
 			for _, problem := range r.getStatus(cluster).Problems {
 				isAboutNode := strings.Contains(problem.Summary, "stock node")

@@ -1,6 +1,6 @@
-"""The key's locked node is reset and its replicas are restored. The resume takes a partial lock from the node's RPC.
+"""The key's locked node is reset, and the key is imported with a state file that lacks its lock.
 
-That lock refuses the nil prevote that the chain needs. CONTROL=1 keeps the replicas' logs.
+The resume takes a partial lock from the node's RPC, which refuses the nil prevote that the chain needs. CONTROL=1 imports the lock.
 """
 from harness.locked_chain import *
 
@@ -14,13 +14,18 @@ def check_partial_lock():
     end_partition(PRIMARY_PARTITION)
     require_within(lambda: has_vote(proposer, public_key, (1, 0, PRECOMMIT)), 120, "the precommit at the proposer")
     primary.stop()
-    cluster.kill_replicas("abw")
     run_program("cometbft", "unsafe-reset-all", "--home", primary.home)
-    for replica in "" if IS_CONTROL else "abw":
-        run_program("haltsafe", "signer", "backup", "--home", f"main/{replica}", "--output", f"{replica}.backup")
-        shutil.rmtree(f"main/{replica}")
-        run_program("haltsafe", "signer", "restore", f"{replica}.backup", "--home", f"main/{replica}")
+    files = ["--format", "cometbft", "--key-file", "key.json", "--state-file", "state.json"]
+    cluster.run_admin("key", "export", "validator", *files)
+    if not IS_CONTROL:
+        state = json.loads(Path("state.json").read_text())
+        Path("state.json").write_text(json.dumps({field: state[field] for field in ("height", "round", "step")}))
+    cluster.kill_replicas("abw")
+    for replica in "abw":
+        shutil.rmtree(f"main/{replica}/data")
     cluster.start_replicas("abw")
+    arguments = ["key", "import", "validator", "--chain-id", CHAIN_ID, "--stock", *files]
+    require_within(lambda: cluster.run_admin(*arguments, check=False).returncode == 0, 60, "the import", 1)
     primary.start(proposer)
     if not wait_until(lambda: has_vote(primary, public_key, (1, 0, PRECOMMIT)), 60):
         return True, "the node's RPC did not show the precommit"

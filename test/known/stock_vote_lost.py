@@ -1,4 +1,4 @@
-"""A prevote on a halted CometBFT chain is lost from the signer and its node. A truthful resume signs the slot again."""
+"""A prevote on a halted CometBFT chain is lost from the signer and its node. A truthful resume must not sign the slot again."""
 from harness.stock import *
 
 
@@ -26,9 +26,16 @@ def check_lost_vote():
         shutil.rmtree("main/a/data")
     cluster.start_replicas("a")
     node.start()
-    require_within(lambda: cluster.resume_chain(halted_height - 1).returncode == 0, 90, "a successful resume", 1)
-    wait_until(lambda: slot in find_conflicts(node.proxy.votes + node.list_round_votes(public_key)), 90)
-    conflicts = find_conflicts(node.proxy.votes + node.list_round_votes(public_key))
+
+    def is_resume_decided():
+        result = cluster.resume_chain(halted_height - 1)
+        return result.returncode == 0 or "no majority of the logs is complete" in result.stderr
+
+    require_within(is_resume_decided, 90, "an answer to the resume", 1)
+    if not IS_CONTROL and cluster.resume_chain(halted_height - 1).returncode == 0:
+        return False, "the resume was granted without a log"
+    wait_until(lambda: slot in find_conflicts(node.proxy.votes), 5)
+    conflicts = find_conflicts(node.proxy.votes)
     print(cluster.get_status_text())
     if slot in conflicts:
         return False, f"the prevote of height {halted_height} has two signatures: {conflicts[slot]}"

@@ -22,9 +22,8 @@ func TestLease(t *testing.T) {
 		{"a late node can claim with nil", "PROBE_NIL_CLAIM", "!(may_elect_nil)"},
 		{"any claim may be nil", "CLAIM_NIL", doubleVote},
 		{"claims within a first lease", "NO_CLAIM_FLOOR", doubleVote},
-		{"resume above the votes that an RPC shows", "HALT", holds},
-		{"the height of the halt suffices", "HALT RESUME_FROM_HEIGHT", doubleVote},
-		{"a vote that no RPC shows", "HALT VOTE_NOT_SHOWN", doubleVote},
+		{"resume only with a complete log", "HALT", holds},
+		{"resume a lost log above the votes that an RPC shows", "HALT RESUME_ON_LOST_LOG", doubleVote},
 		{"burn the rounds of the halt", "HALT BURN_ROUNDS", "!(is_stalled)"},
 	})
 }

@@ -108,7 +108,7 @@ func coldStartDuringHalt(n *network) {
 	keys := n.startTwoValidators(2, 3)
 	for description, damage := range map[string]string{
 		"the witness's log is empty": "truncate -s 0 cluster/w/data/log.*",
-		"every replica is a copy":    "mv cluster original && cp -a original cluster",
+		"a key holder is a copy":     "mv cluster/a original && cp -a original cluster/a",
 	} {
 		n.killReplicas(replicaNames...)
 		n.Run(damage)
@@ -156,7 +156,7 @@ func restoreBehindNodeWithLastVote(n *network) {
 		n.startNode(n.nodes[1])
 		n.waitForSignatures("the chain continues", keys...)
 	}
-	n.loseLogsOfLastVote(keys, "rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r")
+	n.loseLogsOfLastVote("rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r")
 }
 
 // waitForUndecidedVote returns the last vote of node, once that is above every running node's last block.
@@ -179,13 +179,13 @@ func rollBackWithinHalt(n *network) {
 	n.Run("cp -a cluster backup")
 	n.Run("mkdir node0/data/cs.wal; touch node0/data/cs.wal/wal")
 	n.startNode(n.nodes[0])
-	n.loseLogsOfLastVote(keys,
+	n.loseLogsOfLastVote(
 		"rm -f state/*/* cluster/$r/data{.position,/POSITION-*}; cp backup/$r/data/log.? cluster/$r/data")
 }
 
 // loseLogsOfLastVote runs restoreScript for each replica r, once the first node has a prevote in its consensus log. The
 // restarted node asks for that vote again before it replays it.
-func (n *network) loseLogsOfLastVote(keys []chain.PublicKey, restoreScript string) {
+func (n *network) loseLogsOfLastVote(restoreScript string) {
 	haltedHeight := n.waitForUndecidedVote(n.nodes[0]).Height - 1
 	n.killReplicas(replicaNames...)
 	n.nodes[0].kill()
@@ -194,12 +194,21 @@ func (n *network) loseLogsOfLastVote(keys []chain.PublicKey, restoreScript strin
 	n.startNode(n.nodes[1])
 	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress,
 		"--rpc "+n.nodes[0].getRPCURL()+" --reference-rpc "+n.nodes[1].getRPCURL())
-	n.waitForStatus(fmt.Sprintf(`--height %d\b`, haltedHeight))
+	isRefusedFor := func(reason string) bool {
+		_, err := n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ",
+			haltedHeight))
+		require.Error(n.t, err)
+		return strings.Contains(err.Error(), reason)
+	}
 	// The node that has the vote is still stopped.
-	_, err := n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ", haltedHeight))
-	require.Error(n.t, err)
+	shell.WaitUntil(n.t, "the resume distrusts the logs", func() bool { return isRefusedFor("logs") })
 	n.startNode(n.nodes[0])
-	n.followStatus("the chain resumes", keys...)
+	// The vote that the node replays can complete a polka, but the block needs the key's precommit.
+	shell.WaitUntil(n.t, "the resume finds the loss", func() bool {
+		return isRefusedFor("no majority of the logs is complete")
+	})
+	require.Equal(n.t, haltedHeight, n.getHeight())
+	n.hasExtensions = n.hasExtensions && haltedHeight > 0 // only a precommit for a block has one
 	n.requireOneSignaturePerSlot()
 }
 

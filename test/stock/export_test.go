@@ -277,7 +277,10 @@ func exportAfterClearedStop(n *mockNetwork) {
 	n.waitForStatus("another signer has used this key")
 	n.chain.AddBlocks(20)
 	require.NoError(n.t, n.resumeKeys("cluster"))
-	n.waitForStatus("stays at block 26")
+	n.waitForStatus("A halt after lost logs")
+	shell.WaitUntil(n.t, "the commit has left the observed ones", func() bool {
+		return strings.Contains(fmt.Sprint(n.resumeKeys("cluster", "--height 26")), "no majority of the logs is complete")
+	})
 	n.requireFailure(exportScript+"cluster/admin", "commit 5 has a precommit above its mark")
 }
 

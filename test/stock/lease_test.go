@@ -30,7 +30,7 @@ var leaseTests = map[string]func(*mockNetwork){
 	"ReferenceRenewsNoExpiredLease":      func(n *mockNetwork) { haltBesideReference(n, 12, "true") },
 	"ReferenceResumesNoRestoredLogs":     func(n *mockNetwork) { haltBesideReference(n, 0, copyLogsScript) },
 	"ReferenceGrantsNoLeaseOfSuccessor":  haltBesideSuccessor,
-	"ResumeOnLostLogsNeedsEveryReplica":  resumeOnLostLogs,
+	"ResumeOnLostLogsIsRefused":          resumeOnLostLogs,
 	"UpgradeEndsOnlyStalePendingFloor":   upgradeWithPendingFloor,
 	"StandbyDoesNotPrevoteAgainstLock":   prevoteAgainstLock,
 	"RestartedNodeIsBoundByLock":         prevoteAfterNodeRestart,
@@ -223,24 +223,21 @@ func haltBesideSuccessor(n *mockNetwork) {
 	require.Nil(n.t, n.requestPrevote())
 }
 
+// resumeOnLostLogs loses a prevote that no RPC shows.
 func resumeOnLostLogs(n *mockNetwork) {
 	n.startSigning()
+	n.node.waitForSignature(cmtproto.PrevoteType, 0, blockX)
 	n.loseLogs()
 	n.killReplicas("b")
-	shell.WaitUntil(n.t, "the resume asks for the replica", func() bool {
-		err := n.resumeKeys("cluster", "--height", n.height)
-		require.Error(n.t, err)
-		return strings.Contains(err.Error(), "absent replica")
-	})
+	n.waitForRefusedResume("absent replica")
 	n.startReplicas("b")
-	n.resumeAtHeight("cluster")
-	blockID := blockX.ToComet()
-	proposal := cmtproto.Proposal{
-		Type: cmtproto.ProposalType, Height: n.height + 1, PolRound: -1, BlockID: blockID.ToProto(), Timestamp: time.Now(),
-	}
+	n.waitForRefusedResume("no majority of the logs is complete")
+	n.waitForStatus("A halt after lost logs")
+	text, _ := n.getStatus()
+	require.NotContains(n.t, text, "--height")
 	n.node.waitForSigner()
-	require.Error(n.t, n.node.SignProposal(chainID, &proposal), "no RPC shows a proposal")
-	require.NotNil(n.t, n.requestPrevote())
+	require.Nil(n.t, n.requestPrevote(), "the slot has a second signature")
+	n.requireClaim()
 }
 
 func upgradeWithPendingFloor(n *mockNetwork) {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 var resumeTests = map[string]func(*mockNetwork){
@@ -80,9 +82,10 @@ func resumeSeveralKeys(n *mockNetwork) {
 }
 
 // requireRefusedResume has a second node whose RPC results pass through edit, until the first resume has failed.
+// That node then shows a prevote that the logs lack, as after a silent rollback.
 func (n *mockNetwork) requireRefusedResume(flag, expectedError string, edit func(result string) string) {
 	n.startSigning()
-	n.loseLogs()
+	n.restartCluster("true")
 	var isRepaired atomic.Bool
 	n.attachProbe("cluster", "b", flag+" "+n.chain.StartServer(func(result string) string {
 		if isRepaired.Load() {
@@ -93,10 +96,19 @@ func (n *mockNetwork) requireRefusedResume(flag, expectedError string, edit func
 	require.ErrorContains(n.t, n.resumeKeys("cluster", "--height", n.height), expectedError)
 	n.chain.SetPrevotes(n.key)
 	isRepaired.Store(true)
-	n.resumeAtHeight("cluster")
+	n.waitForRefusedResume(lease.ErrLogsIncomplete.Error())
 	n.node.waitForSigner()
 	require.Nil(n.t, n.requestPrevote(), "a node has this prevote")
-	require.Equal(n.t, 1, n.followChain(1))
+}
+
+// waitForRefusedResume repeats the command, which must never succeed, until it fails with expectedError.
+func (n *mockNetwork) waitForRefusedResume(expectedError string) {
+	n.t.Helper()
+	shell.WaitUntil(n.t, "the resume fails with: "+expectedError, func() bool {
+		err := n.resumeKeys("cluster", "--height", n.height)
+		require.Error(n.t, err)
+		return strings.Contains(err.Error(), expectedError)
+	})
 }
 
 func resumeBesideFailingReference(n *mockNetwork) {
@@ -117,11 +129,15 @@ func resumeBesideRolledBackNode(n *mockNetwork) {
 		strings.NewReplacer(`"5/0/`, `"4/0/`, `"latest_block_height":"4"`, `"latest_block_height":"3"`).Replace)
 }
 
+// resumeWithShownLock imports a state file, which has only the last vote, and so not the lock of an earlier round.
 func resumeWithShownLock(n *mockNetwork) {
-	n.lockBlock()
+	n.createChain(n.parseKey(n.Run(`$COMETBFT init --home node > /dev/null
+		echo '{"height": "5", "round": 1, "step": 3}' > state.json
+		haltsafe key import validator --home cluster/admin --chain-id $CHAIN_ID --stock --format cometbft \
+			--key-file node/config/priv_validator_key.json --state-file state.json`)), 4)
 	n.chain.AddPrecommit(n.key, 0, blockX)
 	n.chain.AddPrecommit(n.key, 1, chain.BlockID{})
-	n.loseLogs()
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
 	n.resumeAtHeight("cluster")
 	n.node.waitForSigner()
 	for _, block := range []chain.BlockID{blockY, {}} {

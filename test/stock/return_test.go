@@ -3,12 +3,15 @@
 package stock
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
@@ -21,7 +24,8 @@ func TestReturnToFormerCluster(t *testing.T) {
 	executable := testnettest.BuildBinary(t)
 	for name, run := range map[string]func(*mockNetwork){
 		"ObsoleteRecordIsNotExported":     exportAfterRecoveryBack,
-		"EarlierMoveDoesNotKeepLease":     recoverFromHomeWithEarlierMove,
+		"LaggingRPCConfirmsNoRecord":      exportBesideLaggingRPC,
+		"EarlierMoveConfirmsNoRecord":     recoverFromHomeWithEarlierMove,
 		"RepetitionKeepsRevision":         repeatFinishedRecovery,
 		"RecoveryRecordDoesNotRetireKey":  mergeRecoveryRecordAfterReturn,
 		"MigrationEndsStop":               migrateToStoppedCluster,
@@ -78,7 +82,6 @@ func exportAfterRecoveryBack(n *mockNetwork) {
 	n.Run(migrateScript + " --prepare")
 	n.killCluster("next")
 	n.Run(recoverBackScript)
-	require.True(n.t, n.getClusterStatus("cluster").Keys[0].Activated, "an RPC has confirmed the lease")
 
 	// The first cluster keeps its lease and its view, as in a pause, while another signer uses the key.
 	isRPCDown.Store(true)
@@ -86,9 +89,33 @@ func exportAfterRecoveryBack(n *mockNetwork) {
 		n.chain.AddBlock(time.Now())
 	}
 	n.Run(recoverBackScript)
-	n.requireFailure(exportScript+"cluster/admin", "it needs a lease first")
+	n.requireFailure(exportScript+"cluster/admin", "may be incomplete")
 	n.restartReplicas("cluster", "true")
-	n.requireFailure(exportScript+"cluster/admin", "it needs a lease first")
+	n.requireFailure(exportScript+"cluster/admin", "may be incomplete")
+}
+
+// exportBesideLaggingRPC recovers a key to a cluster whose RPC is still within its lease.
+func exportBesideLaggingRPC(n *mockNetwork) {
+	n.startSigning()
+	precommit := n.node.waitForSignature(cmtproto.PrecommitType, 0, chain.BlockID{})
+	n.Run(migrateScript + " --prepare")
+	n.killCluster("next")
+	n.Run(recoverBackScript)
+	n.requireFailure(exportScript+"cluster/admin", "since its recovery")
+
+	// The node catches up through a precommit from before the recovery, and gets one that no commit has.
+	n.chain.AddBlock(precommit.Timestamp)
+	n.height++
+	n.addBlocks(1)
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 7, 0, chain.BlockID{}), "the lease continues")
+	n.addBlocks(2)
+	n.requireFailure(exportScript+"cluster/admin", "since its recovery")
+	n.restartCluster("true")
+	n.waitForRefusedResume("no majority of the logs is complete")
+	n.requireFailure(exportScript+"cluster/admin", "may be incomplete")
+
+	n.requireClaim()
+	require.Contains(n.t, n.Run(exportScript+"cluster/admin"), fmt.Sprintf("mark %d/0/precommit", n.height))
 }
 
 // recoverFromHomeWithEarlierMove uses a home that shows the migration, as a backup from before the key's return does.
@@ -98,7 +125,8 @@ func recoverFromHomeWithEarlierMove(n *mockNetwork) {
 	n.killCluster("cluster")
 	isRPCDown.Store(true)
 	n.Run("haltsafe signer recover --home cluster/admin --to next/admin --prepare")
-	n.requireFailure(exportScript+"next/admin", "it needs a lease first")
+	n.requireFailure(exportScript+"next/admin", "may be incomplete")
+	require.NotNil(n.t, n.requestPrevote(), "a recovery without an RPC has ended the lease")
 }
 
 func repeatFinishedRecovery(n *mockNetwork) {

@@ -82,7 +82,12 @@ func retireRecoveredCluster(n *mockNetwork) {
 	n.Run(recoverScript + " --prepare")
 	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
 	n.requireClaim()
-	n.Run(recoverScript + "; " + recoverScript + "; " + exportScript + "next/admin")
+	n.Run(recoverScript + "; " + recoverScript)
+	require.Equal(n.t, 3, n.followChain(3))
+	shell.WaitUntil(n.t, "a new precommit allows the export", func() bool {
+		_, err := n.Try(exportScript + "next/admin")
+		return err == nil
+	})
 	n.requireFailure(recoverScript, "exported to a file")
 	n.startCluster("third")
 	const secondScript = "haltsafe signer recover --home cluster/admin --to third/admin --prepare"

@@ -34,15 +34,28 @@ func loseDecidingLog(t *testing.T) (*proxiedNetwork, *probe) {
 	n.mutexes[1].Unlock()
 	require.Nil(t, <-rivals)
 
-	require.NoError(t, n.listeners[1].Close())
-	n.startReplicas("b", "w")
+	n.startProxy(0)
+	n.startProxy(2)
+	n.startProxiedReplica(1)
+	n.startProxiedReplica(2)
 	standby.waitForSigner()
 	n.node.waitForSigner()
 	n.Run("rm -r cluster/a; haltsafe signer replace a --home cluster/admin --output cluster/a")
-	n.startReplicas("a")
+	n.startProxiedReplica(0)
 	n.waitForReplicas("cluster")
 	n.resumeAtHeight("cluster")
 	return n, standby
+}
+
+// restartProxiedCluster keeps the listen addresses, without which the logs would count as copies.
+func (n *proxiedNetwork) restartProxiedCluster(script string) {
+	n.killReplicas(replicaNames...)
+	n.Run(script)
+	for index := range n.listeners {
+		n.startProxiedReplica(index)
+	}
+	n.waitForReplicas("cluster")
+	n.node.waitForSigner()
 }
 
 func requestNilPrecommit(node *probe) []byte {
@@ -54,7 +67,7 @@ func TestThreeKeyHoldersSignNoLoserAfterLogLoss(t *testing.T) {
 	t.Run("SecondResume", func(t *testing.T) {
 		t.Parallel()
 		n, standby := loseDecidingLog(t)
-		n.restartCluster("true")
+		n.restartProxiedCluster("true")
 		n.resumeAtHeight("cluster")
 		requireWinningPrecommit(t, standby)
 	})
@@ -102,15 +115,20 @@ func TestSuccessiveLogLossesHideNoTie(t *testing.T) {
 	n.inboundMutexes[2].Unlock()
 	for index := range 2 {
 		require.Nil(t, <-votes[index])
-		require.NoError(t, n.listeners[index+1].Close())
 	}
 
-	for _, name := range []string{"a", "w"} {
-		n.restartCluster("[ $r != " + name + " ] || { rm -r cluster/$r; haltsafe signer restore $r.zip --home cluster/$r; }")
-		n.resumeAtHeight("cluster")
-		loser.waitForSigner()
-		require.Nil(t, requestNilPrecommit(loser), "the slot has a second signature after the restore of %s", name)
-	}
+	n.startProxy(0)
+	const restoreScript = "rm -r cluster/%s; haltsafe signer restore %[1]s.zip --home cluster/%[1]s"
+	n.restartProxiedCluster(fmt.Sprintf(restoreScript, "a"))
+	n.resumeAtHeight("cluster")
 	loser.waitForSigner()
-	require.NotNil(t, loser.requestVote(cmtproto.PrevoteType, 5, 1, blockX))
+	require.Nil(t, requestNilPrecommit(loser), "the slot has a second signature after the restore of a")
+	// A new vote makes the log of a complete again.
+	acceptor.waitForSignature(cmtproto.PrevoteType, 1, blockX)
+
+	n.restartProxiedCluster(fmt.Sprintf(restoreScript, "w"))
+	n.resumeAtHeight("cluster")
+	loser.waitForSigner()
+	require.Nil(t, requestNilPrecommit(loser), "the slot has a second signature after the restore of w")
+	loser.waitForSignature(cmtproto.PrevoteType, 2, blockX)
 }

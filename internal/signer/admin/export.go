@@ -319,6 +319,10 @@ func mergeRecords(
 		return record, fmt.Errorf("the record of key %q is incomplete: commit %d has a precommit above its mark %v; "+
 			"it needs a lease first", key.Name, presentHeight, record.HighWaterMark)
 	}
+	if slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.IsRecovering }) {
+		return record, fmt.Errorf("the record of key %q may be incomplete: no commit has a precommit that it has signed "+
+			"since its recovery; let its node catch up and sign a block first", key.Name)
+	}
 	// The retirement may have interrupted a vote that the chain needs.
 	if vote, found := collectLogs(cluster, statuses).ChooseVote(record.HighWaterMark); found {
 		record.LastIssued = &protocol.SignPayload{Message: vote.Message}

@@ -14,8 +14,6 @@ import (
 type stockArrival struct {
 	KeyImport
 	key registry.Key
-	// mayBeStale means that the key may still have a lease or a complete record from before another cluster used it.
-	mayBeStale bool
 	// isRepetition means that a recovery finds the key signing here, and its move recorded in the source's home.
 	isRepetition bool
 }
@@ -39,15 +37,16 @@ func (a *Admin) planStockArrivals(
 	ctx context.Context, next *change, arrivals []stockArrival, awaitsHistory bool,
 ) error {
 	a.planUnrecordedReturns(ctx, next, arrivals, awaitsHistory)
-	current, hasNewKey := a.GetRegistry(), false
+	current, needsEveryReplica := a.GetRegistry(), false
 	isChainWatched := map[string]bool{}
 	for id := range current.FindWatchedKeys() {
 		isChainWatched[current.Keys[id].ChainID] = true
 	}
 	for _, arrival := range arrivals {
 		key := arrival.key
-		hasNewKey = hasNewKey || !key.Activated
-		if key.Activated || arrival.source == nil {
+		isArriving := !key.Activated || !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
+		needsEveryReplica = needsEveryReplica || isArriving
+		if !isArriving || arrival.isRepetition || arrival.source == nil {
 			continue
 		}
 		if err := arrival.checkFileExport(current.Cluster); err != nil && !awaitsHistory {
@@ -63,7 +62,7 @@ func (a *Admin) planStockArrivals(
 			next.StockRoots[key.ChainID] = root
 		}
 	}
-	if !hasNewKey {
+	if !needsEveryReplica {
 		return nil
 	}
 	return checkEveryReplica(a.sendCommands(ctx, nil, noKeys))
@@ -107,9 +106,6 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 	if awaitsHistory || len(keys) == 0 {
 		return a.retireIdleKeys(ctx, newKeys)
 	}
-	if err := a.discardFormerLeases(ctx, arrivals); err != nil {
-		return err
-	}
 	// The logs keep a returning key retired until the commands below. An export since the check stays.
 	if err := a.editKeys(ctx, newKeys, func(key *registry.Key) {
 		if checked := checkedExports[key.ID()]; checked != nil && key.Export != nil && key.Export.ID == checked.ID {
@@ -123,10 +119,11 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 	statuses := before.groupByKey()
 	for _, arrival := range arrivals {
 		commands = append(commands, arrival.listCommands(before.listMembers(), statuses[arrival.key.ID()])...)
+		commands[len(commands)-1].IsRecovery = arrival.isRecovery(a.GetRegistry().Cluster.ID)
 	}
 	after := a.sendCommands(ctx, commands, selectKeys(keys...))
 	err := after.checkMajority()
-	if len(newKeys) > 0 {
+	if len(newKeys) > 0 || slices.ContainsFunc(commands, func(sent protocol.Command) bool { return sent.IsRecovery }) {
 		err = checkEveryReplica(after)
 	}
 	if err != nil {

@@ -50,7 +50,15 @@ type LogSummary struct {
 	Votes         RecentVotes    `json:"votes,omitzero"`
 	// IsIntact means that the log has no sign of a restore, and that it last held a lease on this machine.
 	IsIntact bool `json:"intact,omitempty"`
+	// IsUnleased means that the log has no sign of a restore, and has held no lease since the key was generated or
+	// arrived with its history.
+	IsUnleased bool `json:"unleased,omitempty"`
+	// IsRecovering means that no commit has a precommit from after the key's last recovery.
+	IsRecovering bool `json:"recovering,omitempty"`
 }
+
+// isComplete reports whether the log itself shows no loss of a vote.
+func (l LogSummary) isComplete() bool { return (l.IsIntact || l.IsUnleased) && !l.IsRecovering }
 
 // Boundary closes every slot up to HighWaterMark.
 type Boundary struct {

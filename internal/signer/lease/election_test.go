@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -53,11 +55,17 @@ func TestLastHolderClaimsWithoutAnElection(t *testing.T) {
 	}
 }
 
+func (n *network) startImportedWithHistory(name string) *signertest.Cluster {
+	cluster := n.NewCluster(name, 3, false, testKey)
+	cluster.Initialize(protocol.Initialize{History: &protocol.ProtectionState{HighWaterMark: chain.Position{Height: 1}}})
+	return cluster
+}
+
 func TestCopyDoesNotVoteBesideResumeAfterStall(t *testing.T) {
 	for blockCount := 15; blockCount < 25; blockCount++ {
 		n := newNetwork(t, smallPower)
 		n.followChain(blockCount)
-		resumed, other := n.startImported("resumed"), n.startImported("other")
+		resumed, other := n.startImportedWithHistory("resumed"), n.startImported("other")
 		for range 2 {
 			n.Advance(5 * time.Second)
 			n.showChain(resumed.Replicas[0], n.height)
@@ -98,7 +106,7 @@ func TestCopyThatMissedTheStallDoesNotVoteBesideResume(t *testing.T) {
 	for blockCount := 15; blockCount < 25; blockCount++ {
 		n := newNetwork(t, smallPower)
 		n.followChain(blockCount)
-		resumed, other := n.startImported("resumed"), n.startImported("other")
+		resumed, other := n.startImportedWithHistory("resumed"), n.startImported("other")
 		n.Advance(35 * time.Second)
 		n.showChain(resumed.Replicas[0], n.height)
 		require.NoError(t, n.resumeKey(resumed, &lease.Halt{Height: n.height}))

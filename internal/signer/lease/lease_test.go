@@ -138,10 +138,21 @@ func TestCounterexample27PrevoteBeforeTheRestore(t *testing.T) {
 	n.Settle()
 	cluster = n.restartCluster(cluster, backup, "copied")
 	n.showChain(cluster.Replicas[0], 3)
-	require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3, Shown: prevote}))
-	// The round is not burned: the chain needs its precommit.
-	expected := [2]protocol.Outcome{protocol.OutcomeClosed, protocol.OutcomeSigned}
-	require.Equal(t, expected, n.voteAt(cluster.Replicas[0], 4, nilBlock))
+	for _, shown := range []chain.Position{{}, prevote} {
+		require.ErrorIs(t, n.resumeKey(cluster, &lease.Halt{Height: 3, Shown: shown}), lease.ErrLogsIncomplete)
+	}
+	require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 4, nilBlock))
+	require.Empty(t, n.getStatus(cluster).Fence.Command)
+}
+
+func TestLaunchWithoutHistoryNeedsKeyWithoutVote(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.startImported("main")
+	n.showChain(cluster.Replicas[0], 0)
+	shown := chain.Position{Height: 1, Step: chain.StepPrevote}
+	require.ErrorIs(t, n.resumeKey(cluster, &lease.Halt{Shown: shown}), lease.ErrLogsIncomplete)
+	require.NoError(t, n.resumeKey(cluster, &lease.Halt{}))
+	require.Zero(t, n.followChain(2, cluster))
 }
 
 func TestStatusCommandResumesHaltedChain(t *testing.T) {
@@ -149,8 +160,13 @@ func TestStatusCommandResumesHaltedChain(t *testing.T) {
 		"one log is empty": func(n *network, cluster *signertest.Cluster) *signertest.Cluster {
 			return n.restartCluster(cluster, append(copyDisks(cluster)[:2], disk{}), "")
 		},
-		"all logs are copies": func(n *network, cluster *signertest.Cluster) *signertest.Cluster {
-			return n.restartCluster(cluster, copyDisks(cluster), "copied")
+		"one log is a copy": func(n *network, cluster *signertest.Cluster) *signertest.Cluster {
+			n.stopCluster(cluster)
+			for index, restoreSign := range []string{"", "copied", ""} {
+				cluster.Restart(index, nil, restoreSign)
+			}
+			n.Advance(time.Second)
+			return cluster
 		},
 		"one replica restarts after another is lost": func(n *network, cluster *signertest.Cluster) *signertest.Cluster {
 			cluster.Replicas[2].Stop()
@@ -209,12 +225,14 @@ func TestResumeDoesNotReopenVoteThatLostItsSlot(t *testing.T) {
 	require.Len(t, n.signed[prevote], 1)
 }
 
-func TestResumeOnRestoredLogsFreesLaggingNodeAndSignsNoProposal(t *testing.T) {
+func TestResumeAfterImportFreesLaggingNodeAndSignsNoProposal(t *testing.T) {
 	n := newNetwork(t, largePower)
 	cluster := n.startGenerated(3)
-	backup := copyDisks(cluster)
-	n.followChain(2, cluster)
-	cluster = n.restartCluster(cluster, backup, "copied")
+	n.followChain(2)
+	history := n.getStatus(cluster).ProtectionState
+	n.stopCluster(cluster)
+	cluster = n.NewCluster("next", 3, false, testKey)
+	cluster.Initialize(protocol.Initialize{History: &history})
 	require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 5, nilBlock))
 	require.ErrorContains(t, n.resumeKey(cluster, &lease.Halt{Height: 5}), "show block 4")
 	require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], 5, nilBlock))
@@ -331,7 +349,7 @@ func TestLateAndTimelyCopiesNeverClaimOneHeight(t *testing.T) {
 	}
 }
 
-func TestResumeOnLostLogsNeedsEveryReplicaAndNode(t *testing.T) {
+func TestResumeOnLostLogsIsRefused(t *testing.T) {
 	for _, restoreEvidence := range []string{"copied", ""} {
 		n := newNetwork(t, largePower)
 		cluster := n.startGenerated(3)
@@ -345,12 +363,21 @@ func TestResumeOnLostLogsNeedsEveryReplicaAndNode(t *testing.T) {
 
 		cluster.Restart(1, nil, "")
 		n.Advance(time.Second)
-		halt := &lease.Halt{Height: 6}
-		require.ErrorIs(t, cluster.Replicas[0].RunCommand(newResumeCommand(halt)), lease.ErrNodeVotesUnknown)
-		require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], 7, polkaBlock), "a held node shows no votes")
-		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 6}))
-		require.Zero(t, n.followChain(2, cluster))
+		require.ErrorIs(t, n.resumeKey(cluster, &lease.Halt{Height: 6}), lease.ErrLogsIncomplete)
+		require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 7, polkaBlock))
 	}
+}
+
+func TestResumeNeedsEveryNode(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.startGenerated(6)
+	cluster = n.restartCluster(cluster, copyDisks(cluster), "")
+	require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 7, polkaBlock))
+	halt := &lease.Halt{Height: 6}
+	require.ErrorIs(t, cluster.Replicas[0].RunCommand(newResumeCommand(halt)), lease.ErrNodeVotesUnknown)
+	require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], 7, polkaBlock), "a held node shows no votes")
+	require.NoError(t, n.resumeKey(cluster, halt))
+	require.Zero(t, n.followChain(2, cluster))
 }
 
 func TestVoteSurvivesLostLogBesideReplicaThatSkippedIt(t *testing.T) {

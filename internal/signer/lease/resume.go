@@ -4,12 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // ErrNodeVotesUnknown refuses a resume without Halt.CoversEveryNode.
 var ErrNodeVotesUnknown = errors.New("the logs may lack a vote, so the key's nodes must show their votes first")
+
+// ErrLogsIncomplete refuses a resume that could sign a slot again.
+var ErrLogsIncomplete = errors.New("no majority of the logs is complete, so the key may have signed the halted height")
+
+const incompleteLogsRemedy = "Start any replica that has its original disk. Otherwise the key signs only once the " +
+	`chain commits without it: see "A halt after lost logs" in docs/operating/stock-cometbft.md`
 
 // Resume is an operator's statement about a key.
 type Resume struct {
@@ -111,6 +118,33 @@ func (h *Holder) hasIntactLogs() bool {
 	return intact.isMajority()
 }
 
+// hasCompleteLogs reports whether the live replicas hold every signature of the key, as far as anything shows. Each is
+// in the logs of a majority, so one at shown or in a commit that a complete majority lacks reveals a rollback.
+//
+// A launch needs no logs: the chain has no block, and neither a log nor the network has a vote of the key.
+func (h *Holder) hasCompleteLogs(shown chain.Position) bool {
+	view := h.getView()
+	firstPrevote := chain.Position{Height: view.Height + 1, Step: chain.StepPrevote}
+	if !view.HasBlocks && getLater(shown, h.findHighestMark()).Compare(firstPrevote) < 0 {
+		return true
+	}
+	if !h.terms.Held.isEmpty() {
+		return !h.replica.Log.IsRecovering
+	}
+	shown = getLater(shown, chain.Position{Height: max(view.PresentHeight, h.terms.Stop.Height)})
+	complete := h.selectLogs(LogSummary.isComplete)
+	return complete.isMajority() && complete.findHighestMark().Compare(shown) >= 0
+}
+
+// WithdrawRefusedResume replaces the advice of fence if that is a resume which the logs do not allow.
+func (h *Holder) WithdrawRefusedResume(fence *Fence) {
+	if strings.Contains(fence.Command, "--height") && !h.hasCompleteLogs(chain.Position{}) {
+		fence.Command = ""
+		fence.Remedy = fmt.Sprintf("On a live chain, that takes up to about %d blocks. A resume is refused, because %v. %s",
+			ClaimLength, ErrLogsIncomplete, incompleteLogsRemedy)
+	}
+}
+
 func (h *Holder) findHighestMark() chain.Position {
 	all, _ := h.collectLogs(chain.Position{})
 	return all.findHighestMark()
@@ -145,6 +179,8 @@ func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 			h.terms.Held.First)
 	case (hasGap || !intact.isMajority()) && len(all.Summaries) < h.replica.Count:
 		return errors.New("the running replicas' logs may lack a vote: start or replace the absent replica first")
+	case !h.hasCompleteLogs(halt.Shown):
+		return fmt.Errorf("%w. %s", ErrLogsIncomplete, incompleteLogsRemedy)
 	case !halt.CoversEveryNode:
 		h.freedHeight = view.Height + 1
 		return ErrNodeVotesUnknown

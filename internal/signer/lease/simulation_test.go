@@ -47,6 +47,8 @@ type simulation struct {
 	copies []*signertest.Cluster
 	// backups has earlier disks of the whole cluster.
 	backups [][]disk
+	// mayLackVotes means that the faults include restores and clones.
+	mayLackVotes bool
 }
 
 // TestSimulation requires that no slot gets two signatures, and that following the status of any one copy
@@ -63,8 +65,7 @@ func TestSimulation(t *testing.T) {
 		s.copies, s.backups = []*signertest.Cluster{first}, [][]disk{copyDisks(first)}
 
 		faults := []func(){s.restartReplica, s.partitionReplicas, s.migrateCopy}
-		hasOnlyCrashes := random.IntN(4) == 0
-		if !hasOnlyCrashes {
+		if s.mayLackVotes = random.IntN(4) != 0; s.mayLackVotes {
 			faults = append(faults, s.restoreReplica, s.cloneReplica, s.cloneCluster, s.cloneCluster)
 		}
 		// Each phase has its own share of blocks without the key, so that leases both last and expire.
@@ -202,7 +203,11 @@ func (s *simulation) requireRecovery() {
 	isHalted := s.random.IntN(2) == 0
 	for range 2 {
 		s.showChain(survivor.Replicas[0], s.height)
-		if fence := s.getStatus(survivor).Fence; fence != nil && !strings.Contains(fence.Command, "--height") {
+		if fence := s.getStatus(survivor).Fence; fence != nil && fence.Command == "" {
+			require.True(s.t, s.mayLackVotes, fence.Missing)
+			require.Contains(s.t, fence.Remedy, "A halt after lost logs")
+			isHalted = false
+		} else if fence != nil && !strings.Contains(fence.Command, "--height") {
 			require.Contains(s.t, fence.Command, "signer resume", fence.Missing)
 			require.NoError(s.t, s.resumeKey(survivor, nil))
 		} else if fence != nil && isHalted {

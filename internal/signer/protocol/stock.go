@@ -32,6 +32,9 @@ type StockStatus struct {
 	// IsRecordComplete means that this process has held a lease, or has imported the key with its history.
 	// A retired key had that at its retirement, or has an intact log.
 	IsRecordComplete bool `json:"record_complete,omitempty"`
+	// IsRecovering means that no commit has a precommit from after the key's last recovery. Whatever the lease, the
+	// record may then lack votes of the lost cluster.
+	IsRecovering bool `json:"recovering,omitempty"`
 	// IsChainIndependent means that an RPC of this replica shows a live chain that needs no key of the cluster.
 	IsChainIndependent bool `json:"chain_independent,omitempty"`
 	// HasLoggedLease means that the log shows a lease since the key's last arrival or retirement.
@@ -45,6 +48,8 @@ type StockCommand struct {
 	Resume *lease.Resume `json:"resume,omitempty"`
 	// Transfer goes with Initialize, and passes on the lease of a migration's source.
 	Transfer *lease.Transfer `json:"transfer,omitempty"`
+	// IsRecovery goes with Initialize, and says that another cluster has had the key and passes on no record.
+	IsRecovery bool `json:"recovery,omitempty"`
 	// SurrenderToken goes with Retire, and is drawn for each attempt.
 	SurrenderToken uint64 `json:"surrender_token,omitempty,string"`
 }

@@ -15,6 +15,9 @@ type keyState struct {
 	*safety.KeyState
 	// leaseStop is stored with the safety state.
 	leaseStop lease.Stop
+	// recoveryHeight is stored too. It is the first height above the mark at a stock key's last recovery, and zero once
+	// a commit from that height on has this cluster's precommit.
+	recoveryHeight int64
 
 	// Key, policy, signer and chain are set while the key is active. verifier is nil for a stock key.
 	protocol.Key

@@ -97,6 +97,7 @@ func encodeKey(key *keyState, attachments *protocol.AttachmentTable) *signerpb.L
 	wire.Attachments = attachments.AddAttachments(key.GetMigration())
 	wire.StopHeight = key.leaseStop.Height
 	wire.StopClearedHeight = key.leaseStop.ClearedHeight
+	wire.RecoveryHeight = key.recoveryHeight
 	return wire
 }
 
@@ -135,6 +136,7 @@ func (s *logState) replayKeys(wire *signerpb.LogBatch) error {
 			return err
 		}
 		key.leaseStop = lease.Stop{Height: state.GetStopHeight(), ClearedHeight: state.GetStopClearedHeight()}
+		key.recoveryHeight = state.GetRecoveryHeight()
 		key.durableRetirement = key.GetMigration().Retirement
 	}
 	return nil

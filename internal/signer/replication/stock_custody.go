@@ -37,6 +37,9 @@ func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 	defer r.advanceLease(key)
 	switch {
 	case command.Initialize != nil:
+		if command.IsRecovery {
+			r.setRecoveryHeight(key, max(key.GetHighWaterMark().Height, key.sentLease.Terms.TaggedHeight)+1)
+		}
 		return r.initializeStockKey(key, command.Initialize, command.Transfer)
 	case command.Resume != nil:
 		return holder.ResumeKey(*command.Resume)
@@ -46,6 +49,13 @@ func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 		return errors.New("command has no operation for a stock key")
 	}
 	return nil
+}
+
+func (r *Replica) setRecoveryHeight(key *keyState, height int64) {
+	if key.recoveryHeight != height {
+		key.recoveryHeight = height
+		r.saveKey(key)
+	}
 }
 
 // initializeStockKey only merges the history, unless the command lists this process: then the key is new or returns.
@@ -64,6 +74,9 @@ func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initial
 	key.hasPast = true
 	key.retireToken = 0
 	key.isRecordComplete = command.Generated || command.History != nil
+	if key.isRecordComplete {
+		r.setRecoveryHeight(key, 0)
+	}
 	if command.Generated {
 		transfer = new(lease.NewGeneratedTransfer(sha256.Sum256(fmt.Append(nil, key.id, command.Members))))
 	}
@@ -80,6 +93,7 @@ func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	status.NodeCount = len(key.nodes)
 	status.IsChainIndependent = key.hasRPC && key.isChainIndependent
 	status.HasLoggedLease = !key.GetMachines()[r.config.Index].IsZero()
+	status.IsRecovering = key.recoveryHeight > 0
 	status.RetireToken = key.retireToken
 	status.Lease = r.refreshHolder(key).GetStatus()
 	status.Halted = status.Lease.View.IsHalted && !status.Lease.View.AreNodesBehind
@@ -111,5 +125,6 @@ func (r stockPolicy) describeMissingProof(key *keyState, _ *safety.Group) *proto
 	if fence == nil {
 		return nil
 	}
+	key.holder.WithdrawRefusedResume(fence)
 	return &protocol.Fence{Missing: fence.Missing, Remedy: fence.Remedy, Command: fence.Command}
 }

@@ -59,6 +59,7 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 		key.hasPast = key.GetProvenance() != protocol.ProvenanceUnknown
 	}
 	group, index := key.GetLatestGroup(), r.config.Index
+	isComplete, machine := key.GetProvenance() == protocol.ProvenanceComplete, key.GetMachines()[index]
 	state := lease.Replica{
 		Index: index, Count: r.config.Count, Incarnation: group.GetIncarnations()[index], Epoch: group.GetEpoch(),
 		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC, ClaimFloor: key.claimFloor,
@@ -67,7 +68,9 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 			key.durableEpochNumber == key.GetEpochNumber(),
 		Log: lease.LogSummary{
 			HighWaterMark: key.GetHighWaterMark(),
-			IsIntact:      key.GetProvenance() == protocol.ProvenanceComplete && key.GetMachines()[index] == r.config.Identity,
+			IsIntact:      isComplete && machine == r.config.Identity,
+			IsUnleased:    isComplete && machine.IsZero(),
+			IsRecovering:  key.recoveryHeight > 0,
 		},
 	}
 	// Only a resume reads them, so a key that signs need not copy them for each vote.
@@ -143,6 +146,9 @@ func (r *Replica) applyTerms(key *keyState, previous, terms lease.Terms) {
 		}
 		key.leaseStop = terms.Stop
 		r.saveKey(key)
+	}
+	if terms.TaggedHeight >= key.recoveryHeight {
+		r.setRecoveryHeight(key, 0)
 	}
 	if terms.Held.First > previous.Held.First || terms.IsGenerated && !previous.IsGenerated {
 		r.mustApply(key, safety.LeaseAcquired{})

@@ -1121,6 +1121,8 @@ type LogKey struct {
 	StopClearedHeight int64 `protobuf:"varint,41,opt,name=stop_cleared_height,json=stopClearedHeight,proto3" json:"stop_cleared_height,omitempty"`
 	// The highest number of an epoch that a stock key has been in
 	EpochNumber uint64 `protobuf:"varint,42,opt,name=epoch_number,json=epochNumber,proto3" json:"epoch_number,omitempty"`
+	// The lowest height whose commit can confirm the last recovery of a stock key, or zero once one has
+	RecoveryHeight int64 `protobuf:"varint,43,opt,name=recovery_height,json=recoveryHeight,proto3" json:"recovery_height,omitempty"`
 	// launched means that an operator's statement about genesis_hash has made the record complete.
 	Launched bool `protobuf:"varint,30,opt,name=launched,proto3" json:"launched,omitempty"`
 	// attachments has, for each retirement in migration, the index in LogBatch.shared of what migration omits.
@@ -1299,6 +1301,13 @@ func (x *LogKey) GetStopClearedHeight() int64 {
 func (x *LogKey) GetEpochNumber() uint64 {
 	if x != nil {
 		return x.EpochNumber
+	}
+	return 0
+}
+
+func (x *LogKey) GetRecoveryHeight() int64 {
+	if x != nil {
+		return x.RecoveryHeight
 	}
 	return 0
 }
@@ -1706,7 +1715,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06ballot\x18\x05 \x01(\x04R\x06ballotJ\x04\b\x03\x10\x04\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xe7\x06\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\x90\a\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -1731,7 +1740,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\vstop_height\x18( \x01(\x03R\n" +
 	"stopHeight\x12.\n" +
 	"\x13stop_cleared_height\x18) \x01(\x03R\x11stopClearedHeight\x12!\n" +
-	"\fepoch_number\x18* \x01(\x04R\vepochNumber\x12\x1a\n" +
+	"\fepoch_number\x18* \x01(\x04R\vepochNumber\x12'\n" +
+	"\x0frecovery_height\x18+ \x01(\x03R\x0erecoveryHeight\x12\x1a\n" +
 	"\blaunched\x18\x1e \x01(\bR\blaunched\x12 \n" +
 	"\vattachments\x18\x1f \x03(\rR\vattachments\x12#\n" +
 	"\rawaited_peers\x18# \x01(\rR\fawaitedPeers\x12%\n" +

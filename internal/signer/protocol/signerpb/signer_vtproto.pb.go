@@ -1092,6 +1092,13 @@ func (m *LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryHeight))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.EpochNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochNumber))
 		i--
@@ -2147,6 +2154,9 @@ func (m *LogKey) SizeVT() (n int) {
 	}
 	if m.EpochNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochNumber))
+	}
+	if m.RecoveryHeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5524,6 +5534,25 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EpochNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryHeight", wireType)
+			}
+			m.RecoveryHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryHeight |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9494,6 +9523,25 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EpochNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryHeight", wireType)
+			}
+			m.RecoveryHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryHeight |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
