@@ -1,4 +1,4 @@
-"""After a relaunch, `signer recover` waits for the old chain's entries.
+"""After a relaunch, `signer recover` must not wait for the old chain's entries.
 
 CONTROL=1 removes those entries first, as the runbook does.
 """
@@ -25,9 +25,11 @@ def check_recovery():
     target = Cluster("next", operator="jisoo")
     stop_services(cluster.replicas)
     result = cluster.run_admin("signer", "recover", "--to", target.admin_home,
-                               "--credentials", ".", "--timeout", "45s", check=False)
+                               "--credentials", ".", "--timeout", "120s", check=False)
     is_signing = not network.wait_for_signatures(["validator"], 10)
-    return is_signing and not result.returncode, f"key signs: {is_signing}; exit code {result.returncode}: {result.stderr.strip().splitlines()[-1]}"
+    is_reported = "signs for 1 keys" in result.stdout and (IS_CONTROL or "is reused for chain test-2" in result.stdout)
+    summary = f"key signs: {is_signing}; exit code {result.returncode}: {(result.stderr + result.stdout).splitlines()[-2:]}"
+    return is_signing and not result.returncode and is_reported, summary
 
 
 run_check(check_recovery)

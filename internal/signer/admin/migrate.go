@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ type MigrateOptions struct {
 	BundleDirectory string
 	// ReportProgress, if set, is called on each change, with what each unfinished key is waiting for.
 	ReportProgress func(waiting map[string]string)
+	// ReportUnused gets the keys that are not waited for, each with the reason. If it is nil, every key is waited for.
+	ReportUnused func(reasons map[string]string)
 }
 
 // bundle is the record that a migration carries during a halt. It holds no secret.
@@ -69,7 +72,7 @@ func copyKeys(
 		imports[index].hasNoOtherSigner = options.HasNoOtherSigner
 	}
 	if isSourceRunning {
-		if err := source.addClaimRecords(ctx, keys, imports, target.GetRegistry()); err != nil {
+		if err := source.addClaimRecords(ctx, keys, imports, target.GetRegistry(), options); err != nil {
 			return nil, err
 		}
 	}
@@ -92,17 +95,29 @@ func copyKeys(
 // addClaimRecords closes, for each native key, the heights before its claim in force. A target without that mark
 // would compete with the source for the key's first claim.
 func (a *Admin) addClaimRecords(
-	ctx context.Context, keys []registry.Key, imports []KeyImport, target *registry.Registry,
+	ctx context.Context, keys []registry.Key, imports []KeyImport, target *registry.Registry, options MigrateOptions,
 ) error {
 	for started := time.Now(); ; {
 		statuses := a.readStatuses(ctx, keys...)
+		liveKeys := slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool {
+			return !slices.ContainsFunc(statuses[key.ID()], hasConnectedNode)
+		})
 		var unclaimed []string
 		for index, key := range keys {
+			// After a restart, only a node tells a key its claim.
+			isUnused := !key.Stock && options.omitsUnusedKeys() && explainUnusedKey(key, statuses[key.ID()], liveKeys) != ""
+			var markHeight int64
+			isClaimed := false
 			for _, status := range statuses[key.ID()] {
 				if entry := migration.GetEntryInForce(status.Claims, status.Height); entry.Latest.IsBound() {
-					history := protocol.ProtectionState{HighWaterMark: chain.Position{Height: entry.EffectiveHeight}}
-					imports[index].Record = &interchange.Record{PublicKey: key.PublicKey, ProtectionState: history}
+					markHeight, isClaimed = entry.EffectiveHeight, true
+				} else if isUnused && !isClaimed {
+					markHeight = max(markHeight, status.HighWaterMark.Height)
 				}
+			}
+			if isClaimed || markHeight > 0 {
+				history := protocol.ProtectionState{HighWaterMark: chain.Position{Height: markHeight}}
+				imports[index].Record = &interchange.Record{PublicKey: key.PublicKey, ProtectionState: history}
 			}
 			if !key.Stock && imports[index].Record == nil && !target.Keys[key.ID()].Activated {
 				unclaimed = append(unclaimed, key.Name)
@@ -144,7 +159,7 @@ func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOpti
 		bundleDirectory: options.BundleDirectory,
 		progress:        map[string]chainProgress{},
 	}
-	return pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
+	return pollUsedKeys(ctx, options, &driver.keys, driver.pollKeys, source, target)
 }
 
 // pollUntilDone repeats advance until no key is waiting.
