@@ -28,7 +28,6 @@ type expectedFailure struct {
 
 var expectedFailures = map[string]expectedFailure{
 	"silent_rollback.py":        {symptom: `[1-9]\d* conflicting signatures and \d+ forks`},
-	"stock_vote_lost.py":        {symptom: `the prevote of height \d+ has two signatures`},
 	"target_restart.py":         {symptom: `the key missed heights \[\d`},
 	"handover_without_claim.py": {symptom: `no block within 30 s with 80% online; the chain resumed after confirm-moved`},
 	"false_launch.py":           {symptom: `[1-9]\d* slots were signed twice`},
@@ -65,7 +64,6 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_partial_lock.py":            {symptom: `no block within 30 s of the refused prevote`, isRace: true},
 	"stock_restart_in_lock.py":         {symptom: `no block within 30 s .* after a restart of the node`, isRace: true},
 	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
-	"stock_repeated_recovery.py":       {symptom: `the key is still activated after the repetition: False`},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 
 	"stock_recovery_from_older_backup.py": {symptom: `the old cluster has the record of the recovery: False`},
@@ -73,6 +71,7 @@ var expectedFailures = map[string]expectedFailure{
 
 // regressionScripts share the harness of the expected failures, but must pass.
 var regressionScripts = []string{
+	"stock_vote_lost.py",
 	"order_after_crash.py", "order_after_shared_transaction.py", "pending_lost_in_joint_crash.py",
 }
 

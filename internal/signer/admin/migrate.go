@@ -159,7 +159,7 @@ func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOpti
 		bundleDirectory: options.BundleDirectory,
 		progress:        map[string]chainProgress{},
 	}
-	return pollUsedKeys(ctx, options, &driver.keys, driver.pollKeys, source, target)
+	return pollUsedKeys(ctx, options, source.GetRegistry(), &driver.keys, driver.pollKeys, source, target)
 }
 
 // pollUntilDone repeats advance until no key is waiting.

@@ -84,6 +84,6 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 		// A damaged home must not prevent its recovery.
 		markerErr = lost.home.RecordRecovery()
 	}
-	err = pollUsedKeys(ctx, options, &driver.keys, driver.pollKeys, target)
+	err = pollUsedKeys(ctx, options, lost.GetRegistry(), &driver.keys, driver.pollKeys, target)
 	return errors.Join(err, markerErr, recordRecovery(lost, target.GetRegistry(), keys))
 }

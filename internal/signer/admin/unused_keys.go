@@ -19,9 +19,14 @@ func (o MigrateOptions) omitsUnusedKeys() bool { return len(o.Keys) == 0 && o.Re
 // pollUsedKeys repeats pollKeys, which advances *keys, until none is waiting. Unless the operator has named the keys,
 // it removes from *keys those that a rotation or a relaunch has left without a node on any of clusters.
 func pollUsedKeys(
-	ctx context.Context, options MigrateOptions, keys *[]registry.Key,
+	ctx context.Context, options MigrateOptions, source *registry.Registry, keys *[]registry.Key,
 	pollKeys func(context.Context) (map[string]string, error), clusters ...*Admin,
 ) error {
+	// The target has received all entries at once, so only the source knows which came first.
+	isReused := source.FindReusedKeys()
+	for index, key := range *keys {
+		(*keys)[index].Reused = isReused[key.ID()]
+	}
 	var unusedSince time.Time
 	return pollUntilDone(ctx, options, func() (map[string]string, error) {
 		waiting, err := pollKeys(ctx)
