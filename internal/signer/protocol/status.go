@@ -121,8 +121,6 @@ type KeyStatus struct {
 	HasFinalMark bool `json:"has_final_mark,omitempty"`
 	// HasUnknownForeignHeight refutes the HasFinalMark of peers, which may have missed a recovery to this cluster.
 	HasUnknownForeignHeight bool `json:"has_unknown_foreign_height,omitempty"`
-	// FormerGenesisHashes are those whose state the log retains. It covers all that the key has signed here since.
-	FormerGenesisHashes []chain.Hash `json:"former_genesis_hashes,omitempty"`
 	// Starting means that the log does not hold this process yet.
 	Starting bool `json:"starting,omitempty"`
 	// Retired means that the key has been given up under the claim in force.

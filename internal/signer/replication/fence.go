@@ -73,8 +73,7 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 		return &protocol.Fence{
 			Missing: fmt.Sprintf("a pin of genesis hash %v, for which keys have signed (the pin of %v is refused)",
 				key.chain.GetGenesisHash(), key.chain.refusedGenesisHash),
-			Remedy: "pin the chain's genesis file; only if the chain was reset, repeat the refused pin with " +
-				"--stop-signing",
+			Remedy:  "pin the chain's genesis file; a relaunch needs a new chain ID",
 			Command: pinCommand + " --genesis FILE",
 		}
 	case errors.Is(key.trustError, errUnpinned):

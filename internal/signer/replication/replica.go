@@ -51,7 +51,7 @@ type Config struct {
 	WallOrigin time.Time
 	// TrustRoots has the configured roots by chain ID. One with another genesis hash than the log's relaunches the chain.
 	TrustRoots map[string]proof.TrustRoot
-	// ProtectedKeys prevent such a relaunch of their chain if one has a mark above height 1. The root is then refused.
+	// ProtectedKeys prevent such a relaunch of their chain if it may have had a block. The root is then refused.
 	ProtectedKeys []protocol.Key
 }
 
@@ -163,9 +163,6 @@ func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Repli
 	for _, key := range r.records {
 		key.FinishReplay(restoreEvidence != "")
 	}
-	if restoreEvidence != "" {
-		r.formerStates = nil // A lost part of the log may have returned to one of them.
-	}
 	r.loadTrustRoots()
 	return r, nil
 }
@@ -209,10 +206,6 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 	if len(r.activeKeys) == MaxKeys {
 		return fmt.Errorf("cluster has %d keys, which is the limit", MaxKeys)
 	}
-	closed := key.GetProtectionState()
-	if !description.Stock {
-		key = r.exchangeRecord(key, r.getChain(description.ChainID))
-	}
 	key.Key = description
 	key.policy = r.choosePolicy(description)
 	key.signer = signer
@@ -223,7 +216,6 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 		r.raiseTrustRoot(key.chain, proof.TrustRoot{GenesisHash: genesisHash})
 	}
 	key.Activate(description, &key.chain.Chain)
-	r.closeSlots(key, closed)
 	r.mustApply(key, safety.Started{})
 	key.policy.startKey(key)
 	return nil

@@ -46,7 +46,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	status := r.buildKeyStatus(key)
 	status.Missed, status.NodeState = slices.Clone(key.missed), key.getNodeState()
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
-	status.HasFinalMark, status.FormerGenesisHashes = key.HasFinalMark(false), r.listFormerGenesisHashes(key)
+	status.HasFinalMark = key.HasFinalMark()
 	status.HasUnknownForeignHeight = key.HasUnknownForeignHeight()
 	carried := key.chain.GetCarriedClaims()
 	status.PendingDigest = carried.Digest

@@ -117,7 +117,7 @@ func (r *Replica) loadTrustRoots() {
 		}
 		logged.isGenesisAmbiguous = false
 		if hash := logged.root.GenesisHash; !hash.IsZero() && hash != pinned.GenesisHash {
-			r.exchangeChain(logged, pinned.GenesisHash)
+			delete(r.chains, id)
 		}
 		if state := r.getChain(id); pinned.Height >= state.root.Height {
 			state.root = pinned

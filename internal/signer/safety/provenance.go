@@ -94,12 +94,11 @@ func (e Initialized) apply(k *KeyState) error {
 }
 
 // HasFinalMark reports whether the record closes every slot that the key has used, as far as this replica can tell.
-// isRelaunched says that the log has been in use since a change of genesis, at which earlier slots were closed.
-func (k *KeyState) HasFinalMark(isRelaunched bool) bool {
+func (k *KeyState) HasFinalMark() bool {
 	hasLeft := k.latest != nil && (k.IsForeign(k.latest) || k.IsRetired(k.latest) || k.hasMoved(k.latest))
 	hasLeft = hasLeft || k.foreignHeight >= max(1, k.GetHighWaterMark().Height) ||
 		k.migration.Claim != nil && k.migration.Claim.ClusterID != k.process.ClusterID
-	return (k.provenance == protocol.ProvenanceComplete || isRelaunched) && !k.isMissingSignature() && !hasLeft
+	return k.provenance == protocol.ProvenanceComplete && !k.isMissingSignature() && !hasLeft
 }
 
 // HasUnknownForeignHeight reports whether the key was recovered to this log, and no claim has listed it since.

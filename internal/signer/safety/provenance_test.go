@@ -13,33 +13,33 @@ import (
 
 func TestMarkIsFinalOnlyInCompleteRecordOfCustodian(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, restartedMembers)
-	require.True(t, f.HasFinalMark(false))
+	require.True(t, f.HasFinalMark())
 	stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
 	require.NoError(t, stopped.ReplayState(f.ToProto()))
-	require.True(t, stopped.HasFinalMark(false))
+	require.True(t, stopped.HasFinalMark())
 
 	f.restartProcess(func(stored *signerpb.LogKey) { stored.Imported = true })
-	require.False(t, f.HasFinalMark(false))
-	require.True(t, f.HasFinalMark(true))
+	require.False(t, f.HasFinalMark())
+	f = newClaimedFixture(t, ownCluster, restartedMembers)
 	f.restartProcess(func(stored *signerpb.LogKey) { stored.RetiredBelow = 2 })
-	require.False(t, f.HasFinalMark(true))
+	require.False(t, f.HasFinalMark())
 
 	f = newClaimedFixture(t, ownCluster, restartedMembers)
 	f.noteMissing(atHeight(5))
-	require.False(t, f.HasFinalMark(true))
-	require.False(t, newClaimedFixture(t, ownCluster, movedMembers).HasFinalMark(true))
+	require.False(t, f.HasFinalMark())
+	require.False(t, newClaimedFixture(t, ownCluster, movedMembers).HasFinalMark())
 }
 
 func TestMarkIsNotFinalUntilKeyHasReturned(t *testing.T) {
 	f := newFixture(t)
-	require.True(t, f.HasFinalMark(false))
+	require.True(t, f.HasFinalMark())
 	require.True(t, f.commitBlock(f.newClaim(1, otherCluster, restartedMembers)).MustSave)
 	for _, height := range []int64{3, 4} {
 		f.applyEvent(safety.MarkRaised{Mark: atHeight(height)})
-		require.False(t, f.HasFinalMark(true))
+		require.False(t, f.HasFinalMark())
 		stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
 		require.NoError(t, stopped.ReplayState(f.ToProto()))
-		require.Equal(t, height > f.GetClaims().EffectiveHeight, stopped.HasFinalMark(true))
+		require.Equal(t, height > f.GetClaims().EffectiveHeight, stopped.HasFinalMark())
 	}
 }
 
@@ -51,7 +51,7 @@ func TestImportedMarkDoesNotShowThatKeyHasReturned(t *testing.T) {
 	}})
 	stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
 	require.NoError(t, stopped.ReplayState(f.ToProto()))
-	require.False(t, stopped.HasFinalMark(false))
+	require.False(t, stopped.HasFinalMark())
 }
 
 func TestMarkIsNotFinalAfterRecoveryUntilKeySignsUnderNewClaim(t *testing.T) {
@@ -60,31 +60,31 @@ func TestMarkIsNotFinalAfterRecoveryUntilKeySignsUnderNewClaim(t *testing.T) {
 		f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{
 			Members: make([]chain.ClaimMember, 3), Generated: isGenerated,
 		}})
-		require.Equal(t, isGenerated, f.HasFinalMark(false))
+		require.Equal(t, isGenerated, f.HasFinalMark())
 		require.Equal(t, !isGenerated, f.HasUnknownForeignHeight())
 	}
 	// The first claim lists earlier processes, so another cluster may have signed after it.
 	for index, members := range [][]chain.ClaimMember{restartedMembers, runningMembers} {
 		f.commitBlock(f.newClaim(uint64(index+1), ownCluster, members))
-		require.False(t, f.HasFinalMark(true))
+		require.False(t, f.HasFinalMark())
 		f.commitBlock()
 		f.commitBlock()
 		f.applyEvent(safety.MarkRaised{Mark: atHeight(f.GetClaims().EffectiveHeight + 1)})
 		stopped := safety.NewKeyState(&safety.Process{}, f.key.ID())
 		require.NoError(t, stopped.ReplayState(f.ToProto()))
-		require.Equal(t, index == 1, stopped.HasFinalMark(true))
+		require.Equal(t, index == 1, stopped.HasFinalMark())
 	}
 }
 
 func TestOwnClaimAndFirstArrivalImplyNoOtherSigner(t *testing.T) {
 	f := newFixture(t)
 	f.commitBlock(f.newClaim(1, ownCluster, runningMembers))
-	require.True(t, f.HasFinalMark(false))
+	require.True(t, f.HasFinalMark())
 
 	f = newFixture(t)
 	f.restartProcess(func(stored *signerpb.LogKey) { stored.Imported = true })
 	f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{Members: make([]chain.ClaimMember, 3)}})
-	require.True(t, f.HasFinalMark(true))
+	require.False(t, f.HasUnknownForeignHeight())
 }
 
 func TestFormerIdentityIsNoMove(t *testing.T) {
@@ -118,7 +118,7 @@ func TestMarkIsNotFinalAtSourceOfMigration(t *testing.T) {
 		f.restartProcess(func(stored *signerpb.LogKey) {
 			stored.Migration = protocol.EncodeJSON(protocol.Migration{Claim: f.newClaim(2, cluster, otherMembers)})
 		})
-		require.Equal(t, cluster == ownCluster, f.HasFinalMark(false))
+		require.Equal(t, cluster == ownCluster, f.HasFinalMark())
 	}
 }
 
