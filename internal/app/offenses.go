@@ -63,7 +63,8 @@ func (s *state) takeLiableStake(scope slashScope, id stakeID, amount uint64, exi
 	if exitHeight <= scope.offenses.EarliestHeight {
 		return 0
 	}
-	liableDeposits := s.deposits.removeThrough(id, scope.offenses.LatestHeight)
+	// A deposit that was undelegated in its own block starts at exitHeight, and never voted.
+	liableDeposits := s.deposits.removeThrough(id, min(scope.offenses.LatestHeight, exitHeight-1))
 	if exitHeight > scope.punishedHeight {
 		return liableDeposits
 	}

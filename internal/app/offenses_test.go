@@ -52,6 +52,10 @@ type stakeUnit struct {
 	isPaidOut               bool
 }
 
+func (u *stakeUnit) isLiableAt(height int64) bool {
+	return !u.isPaidOut && u.startHeight <= height && height < u.exitHeight
+}
+
 // stakeModel follows every unit of the stake of validator 0, and every offense.
 type stakeModel struct {
 	units          []*stakeUnit
@@ -74,13 +78,14 @@ func (m *stakeModel) removeNewestUnits(owner, count int, exitHeight int64) (amou
 	return amount
 }
 
-// addOffense slashes each unit that has an offense at or after its start, and one before its exit.
+// addOffense slashes each unit that voted at any height from the earliest offense to the latest.
 func (m *stakeModel) addOffense(height int64, slashedAmount uint64) {
 	m.offenseHeights = append(m.offenseHeights, height)
 	for _, unit := range m.units {
-		if !unit.isPaidOut &&
-			unit.startHeight <= slices.Max(m.offenseHeights) && slices.Min(m.offenseHeights) < unit.exitHeight {
-			unit.amount = slashedAmount
+		for covered := slices.Min(m.offenseHeights); covered <= slices.Max(m.offenseHeights); covered++ {
+			if unit.isLiableAt(covered) {
+				unit.amount = slashedAmount
+			}
 		}
 	}
 }
@@ -88,7 +93,7 @@ func (m *stakeModel) addOffense(height int64, slashedAmount uint64) {
 // countVotingUnits omits those that were paid out, so a result below the power at height shows an escape.
 func (m *stakeModel) countVotingUnits(height int64) (count int64) {
 	for _, unit := range m.units {
-		if !unit.isPaidOut && unit.startHeight <= height && height < unit.exitHeight {
+		if unit.isLiableAt(height) {
 			count++
 		}
 	}
