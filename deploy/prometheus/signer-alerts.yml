@@ -11,6 +11,7 @@ groups:
         expr: >
           max by (cluster, key) (haltsafe_signer_key_mark_height + haltsafe_signer_key_nodes) > 0
           unless on (cluster, key) avg by (cluster, key) (haltsafe_signer_key_moved) > 0.5
+          unless on (cluster, key) (haltsafe_signer_key_inactive == 1 unless on (cluster, key) haltsafe_signer_key_nodes > 0)
           unless on (cluster) cluster:haltsafe_signer_no_majority
       # Those of them that have a node, and that neither a fence nor another signer has stopped.
       - record: key:haltsafe_signer_can_sign
@@ -101,7 +102,8 @@ groups:
         expr: >
           count by (cluster) (key:haltsafe_signer_in_service and on (cluster) haltsafe_signer_peer_up
           and on (cluster, key) haltsafe_signer_key_fenced == 0
-          unless on (cluster, key) haltsafe_signer_key_spare_replicas > 0)
+          unless on (cluster, key)
+          (haltsafe_signer_key_spare_replicas > 0 unless on (cluster, key) haltsafe_signer_key_nodes_behind == 1))
           unless on (cluster) ALERTS{alertname=~"Signer(ReplicaDown|PeerUnreachable)"}
         for: 5m
         labels: {severity: warning}
@@ -138,6 +140,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Log writes on {{ $labels.instance }} take {{ $value | humanizeDuration }}.
+      - alert: SignerWritesFail
+        expr: haltsafe_signer_write_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.instance }} cannot write its registry or journal. Its disk may be full.
       - alert: SignerSlow
         expr: histogram_quantile(0.99, rate(haltsafe_signer_sign_seconds_bucket[5m])) > 0.25
         for: 5m

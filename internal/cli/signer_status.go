@@ -23,12 +23,14 @@ func newSignerStatusCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(command)
 	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) (err error) {
+		var status admin.Status
 		if wait > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), wait)
 			defer cancel()
-			err = cluster.WaitUntilReady(ctx)
+			status, err = cluster.WaitForReadyStatus(ctx)
+		} else {
+			status = cluster.GetStatus(command.Context())
 		}
-		status := cluster.GetStatus(command.Context())
 		if !status.HasAnswer() {
 			err = fmt.Errorf("no replica of cluster %q answers", status.Cluster)
 		}

@@ -2,14 +2,15 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
 const (
@@ -117,6 +118,8 @@ func diagnoseReplica(status Status, index int) (problems []Problem) {
 	case replica.isOutdated:
 		addWarning("cannot reach "+replica.Error,
 			fmt.Sprintf("Start it with a newer backup, or run `haltsafe signer replace %s`.", replica.Name))
+	case errors.Is(status.replies[index].err, transport.ErrIncompatibleRelease):
+		addWarning(replica.Error, "The replica is running. Follow docs/operating/upgrading.md.")
 	case replica.Refused:
 		addWarning(replica.Error, "The replica is running, and needs no repair.")
 	case !replica.Reachable && status.isRunning(index):
@@ -130,9 +133,8 @@ func diagnoseReplica(status Status, index int) (problems []Problem) {
 	if !replica.Reachable {
 		return problems
 	}
-	if replica.isStalled() {
-		addWarning(fmt.Sprintf("replica %s has been waiting %v for its disk",
-			replica.Name, replica.PendingWrite.Round(time.Millisecond)), "Check the disk, or replace the replica.")
+	if err := replica.CheckDisk(); err != nil {
+		addWarning(fmt.Sprintf("replica %s %v", replica.Name, err), "Check the disk, or replace the replica.")
 	}
 	for peerIndex, peer := range status.Replicas {
 		if peerIndex != index && peer.Reachable && !replica.PeersAlive[peerIndex] {
@@ -142,42 +144,50 @@ func diagnoseReplica(status Status, index int) (problems []Problem) {
 	}
 	for _, attachment := range replica.Attachments {
 		if attachment.Problem != "" {
-			problems = append(problems, diagnoseAttachment(replica.Name, attachment))
+			problems = append(problems, diagnoseAttachment(status, replica.Name, attachment))
 		}
 	}
 	return problems
 }
 
-func diagnoseAttachment(replica string, attachment privval.AttachmentStatus) Problem {
+func diagnoseAttachment(status Status, replica string, attachment privval.AttachmentStatus) Problem {
 	problem := Problem{
 		Severity: SeverityNotice, Remedy: attachment.Remedy, isExternal: true,
 		Summary: fmt.Sprintf("replica %s, stock node %s: %s", replica, attachment.Address, attachment.Problem),
 	}
-	if attachment.NeedsRestart || attachment.IsRedeliveryPending || attachment.IsVoteOverdue {
+	isFailingKey := func(key KeyReport) bool { return key.ToProtocol() == attachment.Key && key.isFailing() }
+	if isVoteMissing(attachment) && slices.ContainsFunc(status.Keys, isFailingKey) {
 		problem.Severity = SeverityCritical
 	}
 	return problem
 }
 
 func diagnoseKey(key KeyReport) []Problem {
-	switch {
-	case key.Leaving || key.isAboutToArrive:
+	switch key.Phase {
+	case PhaseLeaving, PhaseArriving:
 		return []Problem{{
 			Severity: SeverityNotice, Summary: "migration in progress",
 			Remedy: "Keep this cluster running, and repeat `haltsafe key migrate` or `export` if it has not succeeded.",
 		}}
-	case key.Moved:
+	case PhaseElsewhere:
 		return []Problem{{
 			Severity: SeverityNotice, Summary: "in the custody of another signer",
 			Remedy: "If the key signs there, back up, and run `haltsafe key remove`. " +
 				"If it is arriving, run `haltsafe key migrate` or `haltsafe signer recover`.",
 		}}
-	case key.awaitsStake && key.NodeCount > 0 && key.Refusal == "":
+	case PhaseUnstaked:
 		return []Problem{{
 			Severity: SeverityNotice, Summary: "not a validator yet", isExternal: true,
 			Remedy: "Stake the key, and check that its node has caught up.",
 		}}
-	case key.isSpare && !key.Stock:
+	case PhaseInactive:
+		return []Problem{{
+			Severity: SeverityNotice, Summary: "no longer a validator, and has no node", isExternal: true,
+			Remedy: "After a rotation, back up, and run `haltsafe key remove`. " +
+				"If the key is jailed, start its node, and unjail it.",
+		}}
+	}
+	if key.isSpare && !key.Stock {
 		// Its first claim needs a node, so the fence is no fault of the replicas.
 		return []Problem{diagnoseNodes(key)}
 	}
@@ -193,6 +203,12 @@ func diagnoseKey(key KeyReport) []Problem {
 				", which has not heard both peers since its log was lost",
 		})
 	}
+	if len(key.laggingReplicas) > 0 {
+		problems = append(problems, Problem{
+			Severity: SeverityNotice, Remedy: "Check their peers with `haltsafe node status`.", isExternal: true,
+			Summary: "its nodes on replica " + strings.Join(key.laggingReplicas, ", ") + " are behind",
+		})
+	}
 	if key.isSignedAway {
 		problems = append(problems, Problem{
 			Severity: SeverityNotice, Summary: "migration in progress; in a halt, other validators' migrations may wait for it",
@@ -204,15 +220,15 @@ func diagnoseKey(key KeyReport) []Problem {
 }
 
 func diagnoseFences(key KeyReport) (problems []Problem) {
+	severity, consequence := SeverityWarning, "fenced on"
+	if !key.CanSign && key.isFailing() {
+		severity, consequence = SeverityCritical, "not signing; fenced on"
+	}
 	if !key.CanSign && len(key.Fences) == 0 {
 		return []Problem{{
-			Severity: SeverityCritical, Summary: "no key-holding replica answers for it",
+			Severity: severity, Summary: "no key-holding replica answers for it",
 			Remedy: "Bring a key-holding replica back.",
 		}}
-	}
-	severity, consequence := SeverityWarning, "fenced on"
-	if !key.CanSign {
-		severity, consequence = SeverityCritical, "not signing; fenced on"
 	}
 	replicasByFence := map[protocol.Fence][]string{}
 	for _, name := range slices.Sorted(maps.Keys(key.Fences)) {
@@ -228,18 +244,23 @@ func diagnoseFences(key KeyReport) (problems []Problem) {
 	return problems
 }
 
-// diagnoseNodes returns a problem without a summary if the key's nodes and chain are healthy, or unknown.
+// diagnoseNodes returns a problem without a summary if the key's nodes and chain are healthy.
 func diagnoseNodes(key KeyReport) Problem {
 	problem := Problem{Severity: SeverityCritical, isExternal: true}
 	if key.HighWaterMark.Height == 0 {
 		problem.Severity = SeverityNotice
 	}
 	switch {
-	case key.Refusal != "" && (key.CanSign || key.NodeCount == 0):
+	case key.Phase == PhaseRefused:
 		problem.Severity = SeverityCritical
 		problem.Summary = "not signing; its node's requests are refused: " + key.Refusal
 		problem.Remedy = "Correct the node. If the chain has a new genesis file, run `haltsafe signer pin --genesis FILE`."
-	case key.Unknown:
+	case key.Phase == PhaseUnknown && !key.mayHaveUnseenNode:
+		problem.Severity = SeverityWarning
+		problem.Summary = "whether it signs is unknown, because no RPC shows the chain's latest commits"
+		problem.Remedy = "Repair the RPC server, or attach another. The key's lease ends ten blocks after the last " +
+			"commit that a replica has read."
+	case key.Phase == PhaseUnknown:
 		problem.Severity = SeverityWarning
 		problem.Summary = "whether it signs is unknown"
 		problem.Remedy = "Its node may use the key-holding replica that does not answer. Check the route to that."
@@ -250,11 +271,11 @@ func diagnoseNodes(key KeyReport) Problem {
 	case key.NodeCount == 0:
 		problem.Summary = "no node is connected"
 		problem.Remedy = "Start the node, with a current credential from `haltsafe signer credential issue`."
-	case key.minHeight > 0:
+	case key.Phase == PhaseBelowMark:
 		problem.Severity = SeverityCritical
 		problem.Summary = fmt.Sprintf("not signing below height %d, because of a pin with --former-height", key.minHeight)
 		problem.Remedy = "Wait for that height, or use a new key. If the chain was not reset, pin its genesis file again."
-	case key.CanSign && key.MayBeIsolated:
+	case key.Phase == PhaseIsolated:
 		problem.Summary = "not signing; its nodes see no new block, and reach under a third of the power"
 		problem.Remedy = "They are isolated, or the chain is halted. Check their peers with `haltsafe node status`."
 	case key.CanSign && key.LockWait != nil:
@@ -265,8 +286,11 @@ func diagnoseNodes(key KeyReport) Problem {
 		problem.Severity = SeverityWarning
 		problem.Summary = "the chain is halted"
 		problem.Remedy = "Ask a node whose votes are missing: `haltsafe node status`, or CometBFT's consensus_state."
-	case key.CanSign && !key.Signing:
+	case key.Phase == PhaseIdle:
 		problem.Summary = "not signing; its nodes request no votes"
+		if key.Stock {
+			problem.Summary += ", or too late for the commits"
+		}
 		problem.Remedy = "Check that the key is a validator and is not jailed, and that its nodes have caught up."
 	}
 	return problem

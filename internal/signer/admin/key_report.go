@@ -18,7 +18,7 @@ const (
 	signatureLifetime = 10 * time.Second
 )
 
-// maxSignatureAge is how long a key of a live Haltsafe chain counts as signing after its last signature.
+// maxSignatureAge is how long a key of a live chain counts as signing after its last signature.
 const maxSignatureAge = 2 * time.Minute
 
 // KeyReport combines what the reachable replicas know about one key.
@@ -28,11 +28,13 @@ type KeyReport struct {
 	protocol.ProtectionState
 	// State is the worst among the replicas.
 	State protocol.KeyState `json:"state"`
+	// Phase follows from the other fields. See decidePhase.
+	Phase Phase `json:"phase"`
 	// CanSign means that a key-holding replica is part of an unfenced majority.
 	CanSign bool `json:"can_sign"`
 	// Signing adds that a node is connected, and obtains the votes of its chain's current heights.
 	Signing bool `json:"signing"`
-	// Unknown means that the key may sign through a running key holder that has not answered.
+	// Unknown means that the key may sign through a silent key holder, or that its commits are unknown.
 	Unknown bool `json:"unknown,omitempty"`
 	// Moved means that the key has been exported, or that the chain names another cluster for it.
 	Moved bool `json:"moved,omitempty"`
@@ -61,6 +63,18 @@ type KeyReport struct {
 	hasPendingClaim bool
 	awaitsStake     bool
 	isSpare         bool
+	// isInactive is protocol.KeyStatus.IsInactive for the whole cluster.
+	isInactive bool
+	// isVoting means that the key's recent signatures, or its stock chain's commits, follow the chain's height.
+	isVoting bool
+	// mayHaveUnseenNode and lacksChainView are the two reasons for PhaseUnknown.
+	mayHaveUnseenNode, lacksChainView bool
+	// isVoteMissing means that a stock node lacks a vote for which the chain may be waiting.
+	isVoteMissing bool
+	// mayHaveSpare is SpareReplicaCount > 0 if every node of unknown height is current.
+	mayHaveSpare bool
+	// laggingReplicas hold the key, and have only Haltsafe nodes that are behind.
+	laggingReplicas []string
 	// minHeight is the first height that a stated former height leaves open, or zero once the chain has reached it.
 	minHeight int64
 	// awaitingReplicas have a new or restored log, and have not heard both peers since.
@@ -76,9 +90,14 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	report := KeyReport{Key: key, Address: key.PublicKey.Address(), Fences: map[string]protocol.Fence{}}
 	holderCount, liveCount, chainHeight, isWitnessUnfenced := 0, 0, int64(0), false
 	hasEveryHolder, isEveryHolderFenced := hasEveryKeyHolder(cluster, statuses), true
+	for _, status := range statuses {
+		report.ProtectionState = report.Merge(status.ProtectionState)
+	}
 	for position, status := range statuses {
 		member := cluster.Members[status.Replica.Index]
-		report.ProtectionState = report.Merge(status.ProtectionState)
+		// A replica knows only its own mark, and one of release 0.3.0 does not check it.
+		status = new(*status)
+		status.ReplaceStaleCustodyFence(report.HighWaterMark.Height)
 		if position == 0 || status.State < report.State {
 			report.State = status.State
 		}
@@ -149,9 +168,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	report.isAboutToArrive = custody.isArriving && (chainHeight < custody.arrivalHeight || isCrossing) &&
 		!custody.hasHandover && !report.Halted && report.NodeCount > 0
 	report.hasJustArrived = custody.arrivalHeight > 0 && chainHeight <= custody.arrivalHeight+maxMarkLag
-	report.Signing = report.CanSign && report.NodeCount > 0 &&
-		(chainHeight <= markHeight+markLagLimit || report.hasJustArrived)
-	report.Signing = report.Signing && !report.MayBeIsolated
+	report.isVoting = chainHeight <= markHeight+markLagLimit || report.hasJustArrived
 	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
 	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
 	if key.Stock && report.Moved {
@@ -164,7 +181,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 func (r *KeyReport) applyMinimumHeight(minHeight int64, statuses []*protocol.KeyStatus) {
 	hasReached := func(status *protocol.KeyStatus) bool { return status.Height >= minHeight }
 	if r.CanSign && !slices.ContainsFunc(statuses, hasReached) {
-		r.minHeight, r.Signing = minHeight, false
+		r.minHeight = minHeight
 	}
 }
 
@@ -238,8 +255,9 @@ func (r KeyReport) describeFence() string {
 	return description
 }
 
-// applyActivity considers the replies that the key has had from all replicas.
-func (r *KeyReport) applyActivity(all replies) {
+// applyActivity considers the replies that the key has had from all replicas. isWatched means that commits show
+// whether it votes.
+func (r *KeyReport) applyActivity(all replies, isWatched bool) {
 	latest := control.KeyActivity{SignatureAge: math.MaxInt64, RefusalAge: refusalLifetime}
 	uptime := time.Duration(math.MaxInt64)
 	for _, reply := range all {
@@ -258,13 +276,12 @@ func (r *KeyReport) applyActivity(all replies) {
 		}
 	}
 	// The mark does not trail a node that is catching up.
-	if !r.Stock && !r.Halted && !r.hasJustArrived && r.hasEveryKeyHolder &&
+	if !isWatched && !r.Halted && !r.hasJustArrived && r.hasEveryKeyHolder &&
 		min(uptime, latest.SignatureAge) > maxSignatureAge {
-		r.Signing = false
+		r.isVoting = false
 	}
 	if latest.Refusal != "" && latest.SignatureAge > max(latest.RefusalAge, signatureLifetime) {
 		r.Refusal = latest.Refusal
-		r.Signing = false
 	}
 }
 

@@ -63,34 +63,36 @@ func (s Status) describeVerdict() string {
 	if !s.HasAnswer() {
 		return fmt.Sprintf("Cluster %s: UNKNOWN. No replica has reported its keys.", s.Cluster)
 	}
-	state := "ready"
-	switch {
-	case len(s.Problems) > 0 && s.Problems[0].Severity == SeverityCritical:
-		state = "NOT SIGNING"
-	case !s.ReplicasReady:
-		state = "DEGRADED"
-	case !s.Ready:
-		state = "CHAIN HALTED"
-	}
 	keyCount := s.countKeys(func(key KeyReport) bool { return !key.Moved })
-	unfencedCount := s.countKeys(func(key KeyReport) bool { return key.CanSign })
-	verdict := fmt.Sprintf("%d of %d keys signing", s.countKeys(func(key KeyReport) bool { return key.Signing }), keyCount)
-	if count := s.unlistedKeyCount + s.countKeys(func(key KeyReport) bool { return key.Unknown }); count > 0 {
-		verdict += fmt.Sprintf(", and %d unknown", count)
+	text := fmt.Sprintf("%d of %d keys signing", s.countKeys(func(key KeyReport) bool { return key.Signing }), keyCount)
+	if count := s.unlistedKeyCount + s.countPhase(PhaseUnknown); count > 0 {
+		text += fmt.Sprintf(", and %d unknown", count)
 	}
-	verdict += fmt.Sprintf(".\nCluster %s: %s. %d of %d keys can sign.", s.Cluster, state, unfencedCount, keyCount)
-	if leavingCount := s.countKeys(func(key KeyReport) bool { return key.Leaving }); leavingCount > 0 {
-		verdict += fmt.Sprintf(" %d more are migrating to another cluster.", leavingCount)
+	text += fmt.Sprintf(".\nCluster %s: %s.", s.Cluster, s.Verdict)
+	if count := s.countKeys(KeyReport.isFailing); count > 0 {
+		text += fmt.Sprintf(" %d of %d keys should sign and do not.", count, keyCount)
 	}
+	if count := s.countPhase(PhaseLeaving); count > 0 {
+		text += fmt.Sprintf(" %d more are migrating to another cluster.", count)
+	}
+	return text + s.describeRedundancy()
+}
+
+func (s Status) describeRedundancy() string {
+	isFenced := func(key KeyReport) bool { return !key.CanSign && !key.Moved && key.Phase != PhaseInactive }
 	switch {
-	case unfencedCount < keyCount:
-		return verdict
+	case s.countKeys(isFenced) > 0:
+		return ""
+	case s.SurvivesFailure && s.Verdict == VerdictNotSigning:
+		return " The majority survives the loss of any one replica."
 	case s.SurvivesFailure:
-		return verdict + " Signing survives the loss of any one replica."
+		return " Signing survives the loss of any one replica."
+	case s.maySurviveFailure:
+		return " Redundancy is unknown, because a node's height is."
 	case s.ReplicasReady:
-		return verdict + " One failure would stop signing."
+		return " One failure would stop signing."
 	}
-	return verdict + " One more failure would stop signing."
+	return " One more failure would stop signing."
 }
 
 func (s Status) listReplicaRows() (rows [][]string) {
@@ -128,22 +130,17 @@ func (s Status) listReplicaRows() (rows [][]string) {
 func (s Status) listKeyRows() (rows [][]string) {
 	rank := func(key KeyReport) int {
 		return slices.Index(
-			[]bool{!key.Signing && !key.Moved, len(key.Fences) > 0 && !key.Moved, key.NodeCount == 0 && !key.Moved, true},
+			[]bool{key.isFailing(), !key.Signing && !key.Moved, len(key.Fences) > 0 && !key.Moved, true},
 			true,
 		)
 	}
 	compareRanks := func(a, b KeyReport) int { return rank(a) - rank(b) }
 	for _, key := range slices.SortedStableFunc(slices.Values(s.Keys), compareRanks) {
-		signing, mark, lock := "NO", "", ""
-		switch {
-		case key.Signing:
+		signing, mark, lock := string(key.Phase), "", ""
+		if key.Signing {
 			signing = "yes"
-		case key.Leaving:
-			signing = "leaving"
-		case key.Moved:
-			signing = "elsewhere"
-		case key.Unknown:
-			signing = "unknown"
+		} else if key.isFailing() {
+			signing = "NO (" + signing + ")"
 		}
 		if key.HighWaterMark.Height > 0 {
 			mark = key.HighWaterMark.String()

@@ -32,7 +32,8 @@ const reconnectDelay = 2 * time.Second
 type Status struct {
 	Cluster   string     `json:"cluster"`
 	ClusterID chain.Hash `json:"cluster_id"`
-	// ReplicasReady means that every replica runs, hears its peers and is unfenced for every key that has not moved away.
+	Verdict   Verdict    `json:"verdict"`
+	// ReplicasReady means that every replica runs, can write, hears its peers and is unfenced for every key in service.
 	ReplicasReady bool `json:"replicas_ready"`
 	// Ready adds that no chain is halted, and that every key which has ever signed still does.
 	Ready bool `json:"ready"`
@@ -42,6 +43,8 @@ type Status struct {
 	Keys            []KeyReport     `json:"keys"`
 	Problems        []Problem       `json:"problems"`
 
+	// maySurviveFailure is SurvivesFailure if every node of unknown height is current.
+	maySurviveFailure bool
 	// unlistedKeyCount counts the keys that a replica has and the registry lacks.
 	unlistedKeyCount int
 	replies          replies
@@ -125,18 +128,24 @@ func (a *Admin) refreshEarlyReplies(ctx context.Context, all replies, replyTimes
 
 // WaitUntilReady polls until Status.ReplicasReady holds or ctx ends.
 func (a *Admin) WaitUntilReady(ctx context.Context) error {
+	_, err := a.WaitForReadyStatus(ctx)
+	return err
+}
+
+// WaitForReadyStatus is WaitUntilReady, and also returns the status from which its result follows.
+func (a *Admin) WaitForReadyStatus(ctx context.Context) (Status, error) {
 	for timeout := statusTimeout; ; {
 		started := time.Now()
 		// The last poll must finish, or it would report every replica as unreachable.
 		status := a.getStatusWithin(context.WithoutCancel(ctx), timeout)
 		if status.ReplicasReady {
-			return nil
+			return status, nil
 		}
 		if time.Since(started) >= timeout {
 			timeout = min(2*timeout, maxStatusTimeout)
 		}
 		if !platform.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("cluster %q is not ready: %s", status.Cluster, status.Problems[0].Summary)
+			return status, fmt.Errorf("cluster %q is not ready: %s", status.Cluster, status.Problems[0].Summary)
 		}
 	}
 }
@@ -176,49 +185,55 @@ func (s Status) checkComplete() error {
 
 func newStatus(contents *registry.Registry, all replies) Status {
 	cluster, statuses := contents.Cluster, all.groupByKey()
-	status, healthyCount := Status{Cluster: cluster.Name, ClusterID: cluster.ID, Keys: []KeyReport{}, replies: all}, 0
+	status := Status{Cluster: cluster.Name, ClusterID: cluster.ID, Keys: []KeyReport{}, replies: all}
 	for index, reply := range all {
 		status.Replicas = append(status.Replicas, newReplicaReport(cluster.Members[index], reply))
-		if reply.err == nil && !status.Replicas[index].isStalled() {
-			healthyCount++
-		}
 	}
-	status.SurvivesFailure = protocol.IsMajority(healthyCount-1, len(all))
 	signedHeights := protocol.SignedHeights{}
 	awaitsStake := func(status *protocol.KeyStatus) bool { return status.AwaitsStake(signedHeights) }
+	isInactive := func(status *protocol.KeyStatus) bool { return status.IsInactive(signedHeights) }
 	for id := range statuses {
 		signedHeights.AddStatuses(statuses[id])
 		if _, found := contents.Keys[id]; !found {
 			status.unlistedKeyCount++
 		}
 	}
-	hasUnheardHolder := false
+	hasUnheardHolder := !status.HasAnswer()
 	for index, replica := range status.Replicas {
 		hasUnheardHolder = hasUnheardHolder || !replica.Witness && !replica.Reachable && status.isRunning(index)
 	}
-	nodeNames, isConnected := contents.ListNodeNames(), map[string]bool{}
-	for _, link := range status.listNodeLinks() {
-		isConnected[link.Name] = true
-	}
+	nodeNames, nodeRoutes, isWatched := contents.ListNodeNames(), status.mapNodeRoutes(), contents.FindWatchedKeys()
 	for _, key := range contents.ListKeys() {
 		report := newKeyReport(key, cluster, statuses[key.ID()])
-		report.applyActivity(all)
+		report.applyActivity(all, isWatched[key.ID()])
 		report.applyMinimumHeight(contents.GetMinimumHeight(key.ID()), statuses[key.ID()])
 		report.awaitsStake = isUnstaked(statuses[key.ID()]) && slices.ContainsFunc(statuses[key.ID()], awaitsStake)
 		report.isSpare = isSpareKey(contents, report, statuses[key.ID()])
-		report.applyStockNodes(status.Replicas, statuses[key.ID()])
-		report.Unknown = hasUnheardHolder && !report.Moved && report.NodeCount == 0
-		if !hasUnheardHolder {
-			report.AbsentNodes = slices.DeleteFunc(nodeNames[key.ID()], func(name string) bool { return isConnected[name] })
+		report.isInactive = report.NodeCount == 0 && slices.ContainsFunc(statuses[key.ID()], isInactive)
+		report.mayHaveUnseenNode = (hasUnheardHolder || report.CanSign && !report.hasKeyHolder) && report.NodeCount == 0
+		var routes [][]int
+		for _, name := range nodeNames[key.ID()] {
+			if indexes, isConnected := nodeRoutes[name]; isConnected {
+				routes = append(routes, indexes)
+			} else if !hasUnheardHolder {
+				report.AbsentNodes = append(report.AbsentNodes, name)
+			}
 		}
+		if key.Stock {
+			report.applyStockNodes(status.Replicas, statuses[key.ID()], isWatched[key.ID()])
+		} else {
+			report.applyNativeNodes(status.Replicas, statuses[key.ID()], routes)
+		}
+		report.applyPhase()
 		status.Keys = append(status.Keys, report)
-		status.SurvivesFailure = status.SurvivesFailure && (report.Moved || report.SpareReplicaCount > 0)
 	}
+	status.applyRedundancy()
 	status.Problems = diagnoseProblems(status)
-	status.Ready = len(status.Problems) == 0 || status.Problems[0].Severity == SeverityNotice
 	status.ReplicasReady = !slices.ContainsFunc(status.Problems, func(problem Problem) bool {
 		return problem.Severity != SeverityNotice && !problem.isExternal
 	})
+	status.Verdict = decideVerdict(status)
+	status.Ready = status.Verdict == VerdictReady
 	return status
 }
 

@@ -48,7 +48,7 @@ func TestScreenShowsOneFencedKeyAmongMany(t *testing.T) {
 	require.False(t, status.Ready)
 	var screen strings.Builder
 	status.WriteText(&screen, false)
-	require.Contains(t, screen.String(), "NOT SIGNING. 59 of 60 keys can sign")
+	require.Contains(t, screen.String(), "59 of 60 keys signing.\nCluster : NOT SIGNING. 1 of 60 keys should sign")
 	require.Regexp(t, `FENCED ON\nkey-42 .* NO .* a, b, w\n`, screen.String())
 	require.Contains(t, screen.String(), "connect a node")
 	require.NotContains(t, screen.String(), "\x1b")
@@ -74,7 +74,7 @@ func TestStatusDuringAMigration(t *testing.T) {
 	own := &chain.Claim{Sequence: 1}
 	foreign := &chain.Claim{Sequence: 1, ClusterID: chain.Hash{1}}
 	nextOwn, nextForeign := &chain.Claim{Sequence: 2}, &chain.Claim{Sequence: 2, ClusterID: chain.Hash{1}}
-	const height, arriving, leaving, elsewhere = 10, "NOT SIGNING. 0 of 1", "migration in progress", "key remove"
+	const height, arriving, leaving, elsewhere = 10, "NOT SIGNING. 1 of 1", "migration in progress", "key remove"
 	for name, testCase := range map[string]struct {
 		status   protocol.KeyStatus
 		expected string

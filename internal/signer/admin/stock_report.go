@@ -3,38 +3,92 @@ package admin
 import (
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// applyStockNodes considers that a stock node reports no height, and reaches only the replicas that it is attached to.
-func (r *KeyReport) applyStockNodes(replicas []ReplicaReport, statuses []*protocol.KeyStatus) {
-	if !r.Stock || !r.hasKeyHolder {
+// applyStockNodes considers that only commits show whether a stock key signs, and that its nodes reach only the
+// replicas that they are attached to. isWatched means that one of them is attached with an RPC address.
+func (r *KeyReport) applyStockNodes(replicas []ReplicaReport, statuses []*protocol.KeyStatus, isWatched bool) {
+	if !r.hasKeyHolder {
 		return
 	}
-	r.Signing = r.Signing && slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
-		return status.NodeCount > 0 && !status.Lease.IsIdle
+	r.isVoting = r.isVoting && slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		view := status.Lease.View
+		return status.NodeCount > 0 && !status.Lease.IsIdle && view.Height <= view.PresentHeight+maxMarkLag
 	})
-	if r.NodeCount > 0 {
-		r.SpareReplicaCount = min(r.SpareReplicaCount, max(0, len(r.listAttachedIndexes(replicas))-1))
-	}
-}
-
-// listAttachedIndexes returns the indexes of the replicas that can serve a node of a stock key.
-func (r KeyReport) listAttachedIndexes(replicas []ReplicaReport) (indexes []int) {
-	// A spare connection has no problem, and takes over.
-	isUsable := func(node privval.AttachmentStatus) bool {
-		return node.Key == r.ToProtocol() && (node.Connected || node.Problem == "")
-	}
-	for index, replica := range replicas {
-		if replica.ReplicaStatus != nil && slices.ContainsFunc(replica.Attachments, isUsable) {
-			indexes = append(indexes, index)
+	r.lacksChainView = isWatched && !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		view := status.Lease.View
+		// Nodes that are behind cast no vote, wherever the chain is.
+		return view.IsKnown && (!view.IsStale || view.AreNodesBehind)
+	})
+	for _, status := range statuses {
+		// A replica of release 0.3.0 ignores that its peer's view is stale.
+		if status.Lease.View.IsStale {
+			r.lacksChainView = r.lacksChainView || isStaleEverywhere(statuses, status.Lease.View)
+			r.withdrawResume(status.Lease.View)
 		}
 	}
-	return indexes
+	for _, nodes := range r.listAttachments(replicas) {
+		r.isVoteMissing = r.isVoteMissing || slices.ContainsFunc(nodes, isVoteMissing)
+	}
+	r.applyNodeStates(r.mapStockNodeStates(replicas))
 }
 
-// needsReplica reports whether the replica at index has the only connections to the nodes of a stock key.
+// isStaleEverywhere reports whether no replica has a view above stale, which leaves the key's votes unknown.
+func isStaleEverywhere(statuses []*protocol.KeyStatus, stale lease.View) bool {
+	isHigher := func(status *protocol.KeyStatus) bool { return status.Lease.View.Height > stale.Height }
+	return !stale.AreNodesBehind && !slices.ContainsFunc(statuses, isHigher)
+}
+
+// withdrawResume replaces the fences that advise a resume at the height of stale.
+func (r *KeyReport) withdrawResume(stale lease.View) {
+	for name, fence := range r.Fences {
+		if fence.Command == stale.FormatResumeCommand(r.ChainID) {
+			r.Fences[name] = protocol.Fence{Missing: lease.StaleViewFence.Missing, Remedy: lease.StaleViewFence.Remedy}
+		}
+	}
+}
+
+func isVoteMissing(node privval.AttachmentStatus) bool {
+	return node.NeedsRestart || node.IsRedeliveryPending || node.IsVoteOverdue
+}
+
+// listAttachments returns those of a stock key, by replica index.
+func (r KeyReport) listAttachments(replicas []ReplicaReport) [][]privval.AttachmentStatus {
+	nodes := make([][]privval.AttachmentStatus, len(replicas))
+	for index, replica := range replicas {
+		if replica.ReplicaStatus == nil {
+			continue
+		}
+		for _, node := range replica.Attachments {
+			if node.Key == r.ToProtocol() {
+				nodes[index] = append(nodes[index], node)
+			}
+		}
+	}
+	return nodes
+}
+
+// mapStockNodeStates returns, by index, the state of the best node of each replica that can serve one.
+func (r KeyReport) mapStockNodeStates(replicas []ReplicaReport) map[int]protocol.NodeState {
+	states := map[int]protocol.NodeState{}
+	for index, nodes := range r.listAttachments(replicas) {
+		if state, found := privval.GetBestNodeState(nodes); found {
+			states[index] = state
+		}
+	}
+	return states
+}
+
+// needsReplica reports whether the replica at index has the only nodes of a stock key, or the only ones that are not
+// behind.
 func (r KeyReport) needsReplica(replicas []ReplicaReport, index int) bool {
-	return r.Stock && r.CanSign && r.NodeCount > 0 && slices.Equal(r.listAttachedIndexes(replicas), []int{index})
+	states := r.mapStockNodeStates(replicas)
+	own, isNeeded := states[index]
+	for otherIndex, state := range states {
+		isNeeded = isNeeded && (otherIndex == index || state == protocol.NodeBehind && own != protocol.NodeBehind)
+	}
+	return r.CanSign && r.NodeCount > 0 && isNeeded
 }

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -36,6 +38,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		status.Version,
 	)
 	newGauge("log_pending_write_seconds", "Age of the log write in progress.")(status.PendingWrite.Seconds())
+	newGauge("write_failing", "1 if the last write to the registry or the journal has failed.")(
+		convertBool(status.WriteError != ""))
 	newGauge("node_connections", "Open connections from Haltsafe nodes.")(float64(len(status.Nodes)))
 
 	roundTrips := map[string]time.Duration{}
@@ -62,9 +66,20 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	signedHeights.AddStatuses(status.Keys)
 	setAwaitsStake := newGauge("key_awaits_stake", "1 if the key has never signed, and is not a validator yet.",
 		"key", "address")
+	setInactive := newGauge("key_inactive", "1 if the key is no longer a validator, and has no node.", "key", "address")
+	setNodesBehind := newGauge("key_nodes_behind", "1 if all of the key's nodes on this replica are behind the chain.",
+		"key", "address")
+	attachments := map[protocol.Key][]privval.AttachmentStatus{}
+	for _, attachment := range status.Attachments {
+		attachments[attachment.Key] = append(attachments[attachment.Key], attachment)
+	}
 	for _, key := range status.Keys {
-		setAwaitsStake(convertBool(key.AwaitsStake(signedHeights)),
-			keys[key.Key.ID()].Name, key.Key.PublicKey.Address().String())
+		name, address := keys[key.Key.ID()].Name, key.Key.PublicKey.Address().String()
+		stockNodeState, _ := privval.GetBestNodeState(attachments[key.Key])
+		areNodesBehind := key.HoldsKey && cmp.Or(key.NodeState, stockNodeState) == protocol.NodeBehind
+		setAwaitsStake(convertBool(key.AwaitsStake(signedHeights)), name, address)
+		setInactive(convertBool(key.IsInactive(signedHeights)), name, address)
+		setNodesBehind(convertBool(areNodesBehind), name, address)
 	}
 	setAttached := newGauge("privval_connected", "1 if the connection to a stock CometBFT node is open.", "key", "node")
 	for _, attachment := range status.Attachments {
@@ -92,14 +107,12 @@ var keyGauges = []struct {
 	{"key_fenced", "1 if this replica cannot take part in signing for the key.",
 		func(key *protocol.KeyStatus) float64 { return convertBool(key.Fence != nil) }},
 	{"key_moved", "1 if the key has been retired here, or the chain names another cluster for it.",
-		func(key *protocol.KeyStatus) float64 {
-			claim := key.Claims.Latest
-			return convertBool(key.Retired ||
-				claim != nil && claim.ClusterID != key.Replica.ClusterID && key.HasClaimsAt(key.HighWaterMark.Height))
-		}},
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.HasMoved()) }},
+	{"key_view_stale", "1 if a stock key's chain may be far above the last block that the replicas have verified.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.Lease.View.IsStale) }},
 	{"key_stopped", "1 if a stock key has stopped because another signer has used it.",
 		func(key *protocol.KeyStatus) float64 { return convertBool(key.Lease.Stop.IsActive()) }},
-	{"key_spare_replicas", "Replicas that can fail before the key stops signing.",
+	{"key_spare_replicas", "Replicas that can fail before the key loses its majority. See key_nodes_behind.",
 		func(key *protocol.KeyStatus) float64 { return float64(max(0, key.LiveMembers-(key.Replica.Count/2+1))) }},
 	{"key_mark_height", "Height of the key's high-water mark.",
 		func(key *protocol.KeyStatus) float64 { return float64(key.HighWaterMark.Height) }},

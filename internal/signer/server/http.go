@@ -11,6 +11,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 const (
@@ -64,10 +65,15 @@ func (s *server) checkHealth() error {
 }
 
 func (s *server) checkReadiness() error {
-	for _, key := range s.getStatus(nil).Keys {
-		if key.Fence != nil {
+	status, signedHeights := s.getStatus(nil), protocol.SignedHeights{}
+	if err := status.CheckDisk(); err != nil {
+		return fmt.Errorf("the replica %w", err)
+	}
+	signedHeights.AddStatuses(status.Keys)
+	for _, key := range status.Keys {
+		if key.Fence != nil && key.IsInService(signedHeights) {
 			return fmt.Errorf("key %v is fenced: %s", key.Key.PublicKey.Address(), key.Fence.Missing)
 		}
 	}
-	return s.checkHealth()
+	return nil
 }

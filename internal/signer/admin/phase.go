@@ -1,0 +1,109 @@
+package admin
+
+// Phase says what a key is doing. The verdict, the counts, the table of keys and each key's problem follow from it.
+type Phase string
+
+// The phases. docs/glossary.md explains them.
+const (
+	PhaseLeaving      Phase = "leaving"
+	PhaseArriving     Phase = "arriving"
+	PhaseElsewhere    Phase = "elsewhere"
+	PhaseRefused      Phase = "refused"
+	PhaseUnstaked     Phase = "unstaked"
+	PhaseUnknown      Phase = "unknown"
+	PhaseUnused       Phase = "unused"
+	PhaseInactive     Phase = "inactive"
+	PhaseFenced       Phase = "fenced"
+	PhaseDisconnected Phase = "disconnected"
+	PhaseBelowMark    Phase = "below-mark"
+	PhaseIsolated     Phase = "isolated"
+	PhaseVoteMissing  Phase = "vote-missing"
+	PhaseHalted       Phase = "halted"
+	PhaseIdle         Phase = "idle"
+	PhaseSigning      Phase = "signing"
+)
+
+// decidePhase returns the phase of the first row that holds. PhaseSigning needs evidence, and is never the default.
+func decidePhase(key KeyReport) Phase {
+	for _, row := range []struct {
+		phase Phase
+		holds bool
+	}{
+		// Custody: the key is not expected to sign here.
+		{PhaseLeaving, key.Leaving},
+		{PhaseArriving, key.isAboutToArrive},
+		{PhaseElsewhere, key.Moved},
+		// A refusal is evidence even if a replica is silent. The absence of a node is not.
+		{PhaseRefused, key.Refusal != "" && (key.CanSign || key.NodeCount == 0)},
+		{PhaseUnknown, key.mayHaveUnseenNode},
+		// A key that is no validator cannot make a claim, so its fence is no fault.
+		{PhaseUnstaked, key.awaitsStake && key.NodeCount > 0 && key.Refusal == ""},
+		{PhaseUnused, key.isSpare && !key.Stock || key.CanSign && key.NodeCount == 0 && key.HighWaterMark.Height == 0},
+		{PhaseInactive, key.isInactive},
+		// The replicas, then the nodes, then the chain.
+		{PhaseFenced, !key.CanSign},
+		{PhaseDisconnected, key.NodeCount == 0},
+		{PhaseBelowMark, key.minHeight > 0},
+		{PhaseIsolated, key.MayBeIsolated},
+		{PhaseUnknown, key.lacksChainView},
+		{PhaseVoteMissing, key.isVoteMissing},
+		{PhaseHalted, key.Halted || key.LockWait != nil},
+		{PhaseSigning, key.isVoting},
+	} {
+		if row.holds {
+			return row.phase
+		}
+	}
+	return PhaseIdle
+}
+
+// applyPhase sets Phase, and the fields that summarize it. In a halt, a key signs if it has voted up to the halt.
+func (r *KeyReport) applyPhase() {
+	r.Phase = decidePhase(*r)
+	r.Signing = r.Phase == PhaseSigning || r.Phase == PhaseHalted && r.isVoting
+	r.Unknown = r.Phase == PhaseUnknown
+}
+
+// isFailing reports whether the key is expected to sign, and is known not to.
+func (r KeyReport) isFailing() bool {
+	switch r.Phase {
+	case PhaseRefused, PhaseFenced, PhaseDisconnected, PhaseBelowMark, PhaseVoteMissing:
+		return true
+	case PhaseIsolated, PhaseIdle:
+		return r.HighWaterMark.Height > 0
+	default:
+		return false
+	}
+}
+
+// Verdict summarizes a cluster.
+type Verdict string
+
+// The verdicts.
+const (
+	VerdictUnknown     Verdict = "UNKNOWN"
+	VerdictNotSigning  Verdict = "NOT SIGNING"
+	VerdictDegraded    Verdict = "DEGRADED"
+	VerdictChainHalted Verdict = "CHAIN HALTED"
+	VerdictReady       Verdict = "ready"
+)
+
+func decideVerdict(status Status) Verdict {
+	switch {
+	case !status.HasAnswer():
+		return VerdictUnknown
+	case status.countKeys(KeyReport.isFailing) > 0:
+		return VerdictNotSigning
+	case !status.ReplicasReady:
+		return VerdictDegraded
+	case status.countPhase(PhaseUnknown) > 0:
+		return VerdictUnknown
+	case status.countPhase(PhaseHalted) > 0:
+		return VerdictChainHalted
+	}
+	return VerdictReady
+}
+
+func (s Status) countPhase(phase Phase) int {
+	return s.countKeys(func(key KeyReport) bool { return key.Phase == phase })
+}
