@@ -254,7 +254,8 @@ func diagnoseNodes(key KeyReport) Problem {
 	case key.Phase == PhaseRefused:
 		problem.Severity = SeverityCritical
 		problem.Summary = "not signing; its node's requests are refused: " + key.Refusal
-		problem.Remedy = "Correct the node. If the chain has a new genesis file, run `haltsafe signer pin --genesis FILE`."
+		problem.Remedy = "Correct the node. If the genesis file was corrected before the launch, run " +
+			"`haltsafe signer pin --genesis FILE`."
 	case key.Phase == PhaseUnknown && !key.mayHaveUnseenNode:
 		problem.Severity = SeverityWarning
 		problem.Summary = "whether it signs is unknown, because no RPC shows the chain's latest commits"
@@ -273,8 +274,8 @@ func diagnoseNodes(key KeyReport) Problem {
 		problem.Remedy = "Start the node, with a current credential from `haltsafe signer credential issue`."
 	case key.Phase == PhaseBelowMark:
 		problem.Severity = SeverityCritical
-		problem.Summary = fmt.Sprintf("not signing below height %d, because of a pin with --former-height", key.minHeight)
-		problem.Remedy = "Wait for that height, or use a new key. If the chain was not reset, pin its genesis file again."
+		problem.Summary = fmt.Sprintf("not signing below height %d, because of a reset in release 0.3.0", key.minHeight)
+		problem.Remedy = "Wait for that height, or use a new key."
 	case key.Phase == PhaseIsolated:
 		problem.Summary = "not signing; its nodes see no new block, and reach under a third of the power"
 		problem.Remedy = "They are isolated, or the chain is halted. Check their peers with `haltsafe node status`."

@@ -63,6 +63,8 @@ type KeyReport struct {
 	hasPendingClaim bool
 	awaitsStake     bool
 	isSpare         bool
+	// hasStaleClaims means that no replica knows the claims at the mark.
+	hasStaleClaims bool
 	// isInactive is protocol.KeyStatus.IsInactive for the whole cluster.
 	isInactive bool
 	// isVoting means that the key's recent signatures, or its stock chain's commits, follow the chain's height.
@@ -149,7 +151,8 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	}
 	custody := readCustody(cluster.ID, statuses)
 	hasCurrentClaims := func(status *protocol.KeyStatus) bool { return status.HasClaimsAt(report.HighWaterMark.Height) }
-	if !slices.ContainsFunc(statuses, hasCurrentClaims) {
+	report.hasStaleClaims = !slices.ContainsFunc(statuses, hasCurrentClaims)
+	if report.hasStaleClaims {
 		custody.isClaimedElsewhere, custody.isInForceElsewhere = false, false
 	}
 	report.hasEveryKeyHolder = hasEveryHolder

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -141,6 +142,16 @@ func TestStaleClaimAdvisesNoRecovery(t *testing.T) {
 			require.Equal(t, !isStale, strings.Contains(fence.Remedy, "recover"))
 		}
 	}
+}
+
+func TestStaleClaimShowsNoMigrationButPreventsRemoval(t *testing.T) {
+	report := reportKey(func(status *protocol.KeyStatus) {
+		setForeignClaim(status)
+		status.NodeCount, status.HighWaterMark.Height = 0, 50
+		status.Migration = protocol.Migration{Claim: &chain.Claim{Sequence: 2}, Signed: true}
+	})
+	require.ErrorContains(t, report.checkRemovable(false, true), "last copy")
+	require.ErrorContains(t, report.checkRemovable(true, true), "claims are stale")
 }
 
 func TestOldKeyOfRotationIsNoFault(t *testing.T) {
