@@ -16,4 +16,8 @@ scenarios allow for them. Delays are rounded down to 100 ms, so a punctual run i
 applied, and a window with no time left each fail the run. Whether some node must report the halt still depends on the scheduled length: otherwise
 a delay of 100 ms would have disabled that check in a window of 10 s.
 
-**Tests.** `TestWindowsFollowRecordedEventTimes`, `TestResumptionCountsFromRecordedRestart`, `TestScheduleDelayExcludesTriggerTimeout`.
+**A gap in the first version,** found by another model with planted violations: any late step moved the start of a halted window. A wipe that waited
+7 s behind a restore hid five commits after a punctual kill. Steps that stop no vote no longer move that start. The checker still cannot tell
+which of the other steps a halt or a resumption needs, so an unrelated late one can relax a window by up to 10 s. The report shows each such move.
+
+**Tests.** `TestLateWipeExcusesNoCommitAfterAPunctualKill`, `TestWindowsFollowRecordedEventTimes`, `TestResumptionCountsFromRecordedRestart`, `TestScheduleDelayExcludesTriggerTimeout`.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
@@ -60,18 +61,22 @@ func (d stepDelays) resolveBoundary(offset scenario.Seconds) scenario.Seconds {
 	return resolved
 }
 
-// resolveWindow converts a window from scheduled to recorded times. A halted window follows the latest of the steps
+// resolveWindow converts a window from scheduled to recorded times. A halted window follows the latest of the faults
 // before it, since the halt may need them all. A migrated window is unchanged, since migrations record their own times.
-func (d stepDelays) resolveWindow(window scenario.Expectation, duration scenario.Seconds) scenario.Expectation {
+func resolveWindow(window scenario.Expectation, events []history.Event, end scenario.Seconds) scenario.Expectation {
+	delays := collectStepDelays(events)
 	switch window.Check {
 	case scenario.CheckMigrated:
 		return window
 	case scenario.CheckHalted:
-		window.From += max(d[window.From].maximum, d.findPrevious(window.From).maximum)
+		faults := collectStepDelays(slices.DeleteFunc(slices.Clone(events), func(event history.Event) bool {
+			return event.Schedule != nil && event.Schedule.CannotHalt
+		}))
+		window.From += max(faults[window.From].maximum, faults.findPrevious(window.From).maximum)
 	default:
-		window.From = d.resolveBoundary(window.From)
+		window.From = delays.resolveBoundary(window.From)
 	}
-	window.To = min(d.resolveBoundary(window.To), duration)
+	window.To = min(delays.resolveBoundary(window.To), end)
 	return window
 }
 

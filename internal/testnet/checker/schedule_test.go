@@ -54,3 +54,12 @@ func TestResumptionCountsFromRecordedRestart(t *testing.T) {
 		history.Event{Time: computeTime(30.5), Schedule: &history.Schedule{At: 29, Delay: 1.5e9}})
 	require.Equal(t, []Resume{{new(0.5), new(3.5)}}, sample.check(t).Resume)
 }
+
+func TestLateWipeExcusesNoCommitAfterAPunctualKill(t *testing.T) {
+	sample := newSample()
+	sample.scenario.Expect = []scenario.Expectation{{Check: "halted", From: 5, To: 29}}
+	for _, schedule := range []history.Schedule{{At: 2.5}, {At: 4, Delay: 7e9, CannotHalt: true}, {At: 29}} {
+		sample.records = append(sample.records, history.Event{Schedule: &schedule})
+	}
+	require.Contains(t, sample.check(t).Failures, "halted from 5 to 29 s: height 6 committed at 6.0 s")
+}

@@ -39,9 +39,8 @@ func (c *checker) countSuccessfulTransfers(heights []int64) (count int) {
 }
 
 func (c *checker) checkExpectations() {
-	delays := collectStepDelays(c.events)
 	for _, expectation := range c.run.Scenario.Expect {
-		window := delays.resolveWindow(expectation, c.run.Scenario.Duration)
+		window := resolveWindow(expectation, c.events, c.run.Scenario.Duration)
 		summary, failures := "not judged", []string{"late events left no time in the window"}
 		var figures Figures
 		if window.From < window.To {

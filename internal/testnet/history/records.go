@@ -152,6 +152,8 @@ type Schedule struct {
 	At scenario.Seconds `json:"at_s"`
 	// Delay is the time from At to the step's start, less the time for which a trigger may hold it.
 	Delay time.Duration `json:"delay_ns"`
+	// CannotHalt is set if the step removes no voting power, so that its delay excuses no commit in a halt.
+	CannotHalt bool `json:"cannot_halt,omitempty"`
 }
 
 // Migration is one run of the migration command.

@@ -13,6 +13,11 @@ import (
 // triggerPollInterval bounds the time from a trigger's moment to its event.
 const triggerPollInterval = time.Millisecond
 
+// nonHaltingActions stop no vote. A restore or a wipe affects only processes that have stopped already.
+var nonHaltingActions = []scenario.Action{
+	scenario.Snapshot, scenario.Restore, scenario.Wipe, scenario.Clone, scenario.Probe,
+}
+
 // occurrence is one repetition of an event.
 type occurrence struct {
 	event scenario.Event
@@ -38,7 +43,8 @@ func (o *occurrence) getSchedule(isEnd bool, elapsed time.Duration) *history.Sch
 	} else if o.isRepeated {
 		return nil
 	}
-	return &history.Schedule{At: at, Delay: max(elapsed-deadline, 0)}
+	cannotHalt := isEnd || slices.Contains(nonHaltingActions, o.event.Do)
+	return &history.Schedule{At: at, Delay: max(elapsed-deadline, 0), CannotHalt: cannotHalt}
 }
 
 // step is the start or the end of an occurrence.

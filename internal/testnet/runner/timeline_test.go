@@ -55,3 +55,12 @@ func TestScheduleDelayExcludesTriggerTimeout(t *testing.T) {
 	require.Nil(t, repeated.getSchedule(false, 30*time.Second))
 	require.EqualValues(t, 35, repeated.getSchedule(true, 35*time.Second).At)
 }
+
+func TestScheduleMarksStepsThatCannotHalt(t *testing.T) {
+	steps := planSteps([]scenario.Event{
+		{At: 10, Do: scenario.Kill, For: new(scenario.Seconds(20))}, {At: 13, Do: scenario.Wipe},
+	}, 0)
+	for index, expected := range []bool{false, true, true} {
+		require.Equal(t, expected, steps[index].occurrence.getSchedule(steps[index].isEnd, 0).CannotHalt, "step %d", index)
+	}
+}
