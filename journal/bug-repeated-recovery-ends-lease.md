@@ -13,3 +13,5 @@
 
 **Cost:** While an attached RPC is down, such a recovery takes 4 s longer per chain. With none attached it does not wait (`TestChainWithoutRPCIsInspectedOnce`).
 A target also has none, and so loses a transferred lease, if `key migrate` was killed just before it copied the attachments.
+
+**Later:** [Resumes and exports need a complete record](stock-resume-needs-complete-logs.md), which ended this expected failure.

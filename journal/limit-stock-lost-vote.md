@@ -12,3 +12,5 @@ lease. A tag must fit the digits of a timestamp that do not move block time, so 
 lower that chance.
 
 **Test:** `test/known/stock_vote_lost.py` gets a prevote for a block and one for nil. With the signer's log kept, it gets one signature.
+
+**Later:** [Resumes and exports need a complete record](stock-resume-needs-complete-logs.md), which ended this expected failure.

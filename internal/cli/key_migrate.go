@@ -63,6 +63,12 @@ func setKeyMoveAction(
 		options.ReportProgress = func(waiting map[string]string) {
 			fmt.Fprintln(command.ErrOrStderr(), "Waiting:", admin.DescribeWaiting(waiting))
 		}
+		unusedCount := 0
+		options.ReportUnused = func(reasons map[string]string) {
+			unusedCount += len(reasons)
+			fmt.Fprintf(command.OutOrStdout(), "Copied, but not signing: %s. To wait for such a key, name it.\n",
+				admin.DescribeWaiting(reasons))
+		}
 		// move prepares the keys itself, so only credentials need that done before it.
 		var keys []registry.Key
 		if prepareOnly || credentialDirectory != "" {
@@ -76,7 +82,7 @@ func setKeyMoveAction(
 			outcome, err = "signs for", move(ctx, source, target, options)
 		}
 		if err == nil {
-			keyCount := cmp.Or(len(names), len(source.GetRegistry().ListKeys()))
+			keyCount := cmp.Or(len(names), len(source.GetRegistry().ListKeys())) - unusedCount
 			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name,
 				outcome, keyCount, source.GetRegistry().Cluster.Name)
 		}

@@ -38,8 +38,6 @@ var expectedFailures = map[string]expectedFailure{
 	"burst_in_outage.py":        {symptom: `the follower applied blocks \[.*\] s after`, isRace: true},
 
 	"new_log_beside_absent_peer.py":    {symptom: `halted with 75% online; resumed after the witness started: True`},
-	"recover_after_relaunch.py":        {symptom: `key signs: True; exit code 1`},
-	"migrate_after_rotation.py":        {symptom: `exit code 1`},
 	"stock_slow_election.py":           {symptom: `has_lease=False after \d+ blocks`, isRace: true},
 	"many_certificates.py":             {symptom: `the peak memory is \d+ MiB`},
 	"reset_without_record.py":          {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
@@ -71,7 +69,7 @@ var expectedFailures = map[string]expectedFailure{
 
 // regressionScripts share the harness of the expected failures, but must pass.
 var regressionScripts = []string{
-	"stock_vote_lost.py",
+	"stock_vote_lost.py", "migrate_after_rotation.py", "recover_after_relaunch.py",
 	"order_after_crash.py", "order_after_shared_transaction.py", "pending_lost_in_joint_crash.py",
 }
 
