@@ -59,6 +59,7 @@ func (m *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Resu
 	if err := m.checkLog(); err != nil {
 		return slices.Repeat([]Result{{Err: err}}, len(transactions))
 	}
+	m.retryUncheckedOrphans()
 	if m.hasOwnOrphans.Load() && m.adoptOrphans(ctx) {
 		err := fmt.Errorf("%w: those accepted earlier wait until the node has caught up", ErrBusy)
 		return slices.Repeat([]Result{{Err: err}}, len(transactions))

@@ -83,6 +83,8 @@ type Mempool struct {
 	takeoverMutex sync.Mutex
 	// hasOwnOrphans is set while transactions from before a restart or a skip await their check.
 	hasOwnOrphans atomic.Bool
+	// hasUncheckedOrphans is set once an orphan is refused for a lack of skipped blocks.
+	hasUncheckedOrphans atomic.Bool
 	checkState
 	pruned prunedHashes
 	hashTransfer

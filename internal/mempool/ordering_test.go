@@ -241,3 +241,43 @@ func TestOmittedTransactionsAreNoCongestion(t *testing.T) {
 	origin.Update(newState(13), toBytes("probe"))
 	require.NoError(t, submitText("third"))
 }
+
+func TestFailedProposalReleasesNoSuccessor(t *testing.T) {
+	holder, proposer := newIdleMempool(t, &plainApplication{}), newIdleMempool(t, &plainApplication{})
+	origin, forward := newForwarder(t, proposer, "a", "b")
+	holder.addTransitBatch(origin.listExcerpts(origin.entries), 1, 0)
+	holder.ObserveProposal(getTestValidator(1), toBytes("a"))
+	addresses := []chain.Address{getTestValidator(2)}
+	proposer.addReceived(holder.assignTransit(addresses, addresses)[addresses[0]], 0)
+	forward("a", "b")
+	require.Equal(t, toBytes("a", "b"), proposer.List(10))
+}
+
+func TestRenewalDoesNotPassAnUncheckedPredecessor(t *testing.T) {
+	proposer := newIdleMempool(t, &plainApplication{})
+	origin, forward := newForwarder(t, proposer, "a", "b")
+	excerpts := origin.listExcerpts(origin.entries)
+	proposer.addReceived(excerpts, 0)
+	taken, height, _ := proposer.takeReceived(maxCheckBytes)
+	proposer.Update(newState(remoteLifetimeBlocks), nil)
+	proposer.addReceived(excerpts[:1], 0)
+	proposer.admitReceived(t.Context(), taken, height)
+	proposer.addReceived(excerpts[1:], 0)
+	proposer.Update(newState(remoteLifetimeBlocks+1), nil)
+	forward("a", "b")
+	require.Equal(t, toBytes("a", "b"), proposer.List(10))
+}
+
+func TestSavedTransactionsPrecedeSubmissionsOnceSkippedBlocksArrive(t *testing.T) {
+	origin := newIdleMempool(t, &plainApplication{})
+	acceptSeparately(t, origin, "a")
+	origin = restartIdleMempool(t, origin)
+	origin.SkipTo(newState(1))
+	origin.adoptOrphans(t.Context())
+	origin.options.Blocks.(*testBlocks).addBlock(1)
+	origin.hasOwnQuorum.Store(true)
+	submitAll(t, origin, "b")
+	origin.Update(newState(2), nil)
+	origin.adoptOrphans(t.Context())
+	require.Equal(t, toBytes("a", "b"), origin.List(10))
+}

@@ -141,20 +141,21 @@ func (p *pool) selectEvictions(added rankedEntry, isLocal bool, limit usage) (ev
 	if part.evictionQueue == nil {
 		part.evictionQueue = p.buildEvictionQueue(isLocal)
 	}
+	isEvicted := map[*entry]bool{}
 	for index := len(part.evictionQueue) - 1; index >= 0; index-- {
 		candidate := part.evictionQueue[index]
 		if candidate.priority >= added.priority {
 			break
 		}
-		// Since it was queued, an entry may have left, or its gap may have closed.
-		if candidate.account == nil || candidate.isLocal != isLocal ||
+		// Since it was queued, an entry may have left or been queued again, or its gap may have closed.
+		if isEvicted[candidate.entry] || candidate.account == nil || candidate.isLocal != isLocal ||
 			candidate.priority == gapPriority && candidate.isExecutable() {
 			continue
 		}
 		if candidate.account == added.account && candidate.nonce < added.nonce {
 			break
 		}
-		evicted = append(evicted, candidate.entry)
+		evicted, isEvicted[candidate.entry] = append(evicted, candidate.entry), true
 		remaining.addEntry(candidate.entry, -1)
 		if remaining.hasRoomFor(added.entry, limit) {
 			part.evictionQueue = part.evictionQueue[:index]

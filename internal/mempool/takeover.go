@@ -97,6 +97,9 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if len(unchecked) > 0 {
+		m.hasUncheckedOrphans.Store(true)
+	}
 	if skippedHeight == m.skippedHeight {
 		m.hasOwnOrphans.Store(false)
 	}
@@ -121,6 +124,25 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 	m.log.StartCommit()
 	sendSignal(m.replication.repairSignal)
 	return false
+}
+
+// retryUncheckedOrphans makes the orphans that lacked skipped blocks due, once a submission would lack none.
+func (m *Mempool) retryUncheckedOrphans() {
+	if !m.hasUncheckedOrphans.Load() ||
+		errors.Is(m.searchStoredBlocks(nil, m.options.ReplayCheckHeight), ErrMissingBlocks) {
+		return
+	}
+	m.takeoverMutex.Lock()
+	defer m.takeoverMutex.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, held := range m.backups.getOrigin(orphanOrigin).backups {
+		if held.checkedHeight < m.skippedHeight {
+			held.retryHeight = min(held.retryHeight, m.height)
+		}
+	}
+	m.hasOwnOrphans.Store(true)
+	m.hasUncheckedOrphans.Store(false)
 }
 
 // restoreArrivalOrder requires the mutex.

@@ -59,7 +59,7 @@ func (m *Mempool) ObserveProposal(proposer chain.Address, transactions [][]byte)
 	defer m.mutex.Unlock()
 	m.hasProposal = true
 	m.isProposerSuspected = false
-	m.includedBytes += (m.pruneTransit(transactions) - m.includedBytes) / 2
+	m.includedBytes += (m.pruneTransit(transactions, false) - m.includedBytes) / 2
 	clear(m.sentBytes)
 	blockBytes := sumSizes(transactions)
 	if m.medianPriority = math.Inf(1); mayBeFull(blockBytes, m.maxBlockBytes) {
@@ -81,7 +81,7 @@ func (m *Mempool) SuspectProposer() {
 
 // pruneTransit removes the included transactions and the expired batches, and returns the size of the former that
 // this node has forwarded.
-func (m *Mempool) pruneTransit(included [][]byte) (includedBytes int) {
+func (m *Mempool) pruneTransit(included [][]byte, isCommitted bool) (includedBytes int) {
 	if len(m.transitBatches) == 0 {
 		return 0
 	}
@@ -99,11 +99,15 @@ func (m *Mempool) pruneTransit(included [][]byte) (includedBytes int) {
 		delete(wasSent, newMapKey(transaction))
 	}
 	m.transitBatches = slices.DeleteFunc(m.transitBatches, func(batch *transitBatch) bool {
-		batch.excerpts = filterExcerpts(batch.excerpts, func(transaction []byte) bool {
+		remaining := filterExcerpts(batch.excerpts, func(transaction []byte) bool {
 			_, isPending := wasSent[string(transaction)]
 			return !isPending
 		})
-		isFinished := len(joinTransactions(batch.excerpts)) == 0 || m.height-batch.addedHeight >= transitLifetimeBlocks
+		// After a failed round, a link without its transactions would let later ones pass.
+		if m.checker != nil || isCommitted {
+			batch.excerpts = remaining
+		}
+		isFinished := len(joinTransactions(remaining)) == 0 || m.height-batch.addedHeight >= transitLifetimeBlocks
 		if isFinished {
 			m.transitBytes -= batch.costBytes
 		}

@@ -66,7 +66,7 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 		m.maxBlockGas = math.MaxInt64
 	}
 	m.refreshNonces()
-	m.pruneTransit(committed)
+	m.pruneTransit(committed, true)
 	blockBytes, localBytes := m.removeCommitted(committed)
 	m.receiver.ExpireBelow(m.height - remoteLifetimeBlocks)
 	m.dropObsolete(missedBlocks)
