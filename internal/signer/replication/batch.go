@@ -19,7 +19,6 @@ type batch struct {
 	certificates    []protocol.ChainCertificate
 	attesterUpdates []attesterUpdate
 	trustRoots      []*chainState
-	hasFormerStates bool
 	callbacks       []func()
 }
 
@@ -110,7 +109,7 @@ func (r *Replica) TakeSnapshot() []byte {
 	if r.inFlight != nil {
 		return nil
 	}
-	r.startWrite().hasFormerStates = true
+	r.startWrite()
 	return r.marshalBatch(r.encodeSnapshot())
 }
 

@@ -45,9 +45,6 @@ func sortKeys[Key cmp.Ordered, Value any](values map[Key]Value) []Key {
 // marshalBatch completes the record of the write in flight.
 func (r *Replica) marshalBatch(wire *signerpb.LogBatch) []byte {
 	wire.Version, wire.StartCount = protocol.LogVersion, r.process.Member.Incarnation.Counter
-	if r.inFlight.hasFormerStates {
-		wire.Former = r.encodeFormerStates()
-	}
 	return chain.MustMarshal(wire)
 }
 
@@ -105,7 +102,7 @@ func (r *Replica) replayLog(records [][]byte) error {
 	for index, record := range records {
 		wire, err := protocol.DecodeLogBatch(record)
 		if err == nil {
-			err = errors.Join(r.replayKeys(wire), r.replayChains(wire), r.replayFormerStates(wire))
+			err = errors.Join(r.replayKeys(wire), r.replayChains(wire))
 		}
 		if err != nil {
 			return fmt.Errorf("log record %d: %w", index, err)

@@ -63,7 +63,6 @@ type Replica struct {
 	now        time.Duration
 
 	logState
-	formerStates []*formerState
 	// activeKeys lists the records that AddKey has described.
 	activeKeys   []*keyState
 	connections  map[ConnectionID][]*attachment

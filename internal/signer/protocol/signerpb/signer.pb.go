@@ -1458,9 +1458,7 @@ type LogBatch struct {
 	Memories     []*LogMemory           `protobuf:"bytes,7,rep,name=memories,proto3" json:"memories,omitempty"`
 	TrustRoots   []*LogTrustRoot        `protobuf:"bytes,8,rep,name=trust_roots,json=trustRoots,proto3" json:"trust_roots,omitempty"`
 	// shared has the JSON values that the retirements of several keys repeat.
-	Shared [][]byte `protobuf:"bytes,9,rep,name=shared,proto3" json:"shared,omitempty"`
-	// former has the whole state of each genesis that a pin has replaced.
-	Former        []*LogFormerGenesis `protobuf:"bytes,10,rep,name=former,proto3" json:"former,omitempty"`
+	Shared        [][]byte `protobuf:"bytes,9,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,65 +1552,6 @@ func (x *LogBatch) GetTrustRoots() []*LogTrustRoot {
 func (x *LogBatch) GetShared() [][]byte {
 	if x != nil {
 		return x.Shared
-	}
-	return nil
-}
-
-func (x *LogBatch) GetFormer() []*LogFormerGenesis {
-	if x != nil {
-		return x.Former
-	}
-	return nil
-}
-
-type LogFormerGenesis struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GenesisHash   []byte                 `protobuf:"bytes,1,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
-	State         *LogBatch              `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogFormerGenesis) Reset() {
-	*x = LogFormerGenesis{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogFormerGenesis) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogFormerGenesis) ProtoMessage() {}
-
-func (x *LogFormerGenesis) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogFormerGenesis.ProtoReflect.Descriptor instead.
-func (*LogFormerGenesis) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *LogFormerGenesis) GetGenesisHash() []byte {
-	if x != nil {
-		return x.GenesisHash
-	}
-	return nil
-}
-
-func (x *LogFormerGenesis) GetState() *LogBatch {
-	if x != nil {
-		return x.State
 	}
 	return nil
 }
@@ -1751,7 +1690,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"=\n" +
 	"\fLogTrustRoot\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xe3\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xae\x03\n" +
 	"\bLogBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +
@@ -1763,12 +1702,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\bmemories\x18\a \x03(\v2\x1a.haltsafe.signer.LogMemoryR\bmemories\x12>\n" +
 	"\vtrust_roots\x18\b \x03(\v2\x1d.haltsafe.signer.LogTrustRootR\n" +
 	"trustRoots\x12\x16\n" +
-	"\x06shared\x18\t \x03(\fR\x06shared\x129\n" +
-	"\x06former\x18\n" +
-	" \x03(\v2!.haltsafe.signer.LogFormerGenesisR\x06former\"f\n" +
-	"\x10LogFormerGenesis\x12!\n" +
-	"\fgenesis_hash\x18\x01 \x01(\fR\vgenesisHash\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.haltsafe.signer.LogBatchR\x05stateB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
+	"\x06shared\x18\t \x03(\fR\x06sharedJ\x04\b\n" +
+	"\x10\vB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
 
 var (
 	file_internal_signer_protocol_signerpb_signer_proto_rawDescOnce sync.Once
@@ -1782,7 +1717,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP() []byte {
 	return file_internal_signer_protocol_signerpb_signer_proto_rawDescData
 }
 
-var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*Lock)(nil),                  // 0: haltsafe.signer.Lock
 	(*Certificate)(nil),           // 1: haltsafe.signer.Certificate
@@ -1801,20 +1736,19 @@ var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*LogMemory)(nil),             // 14: haltsafe.signer.LogMemory
 	(*LogTrustRoot)(nil),          // 15: haltsafe.signer.LogTrustRoot
 	(*LogBatch)(nil),              // 16: haltsafe.signer.LogBatch
-	(*LogFormerGenesis)(nil),      // 17: haltsafe.signer.LogFormerGenesis
-	(*chainpb.BlockID)(nil),       // 18: haltsafe.chain.BlockID
-	(*chainpb.Message)(nil),       // 19: haltsafe.chain.Message
-	(*chainpb.SignedMessage)(nil), // 20: haltsafe.chain.SignedMessage
-	(*chainpb.Position)(nil),      // 21: haltsafe.chain.Position
+	(*chainpb.BlockID)(nil),       // 17: haltsafe.chain.BlockID
+	(*chainpb.Message)(nil),       // 18: haltsafe.chain.Message
+	(*chainpb.SignedMessage)(nil), // 19: haltsafe.chain.SignedMessage
+	(*chainpb.Position)(nil),      // 20: haltsafe.chain.Position
 }
 var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
-	18, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
-	19, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
+	17, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
+	18, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
 	2,  // 2: haltsafe.signer.VoteRequest.proposition:type_name -> haltsafe.signer.Proposition
 	1,  // 3: haltsafe.signer.NodeFrame.certificates:type_name -> haltsafe.signer.Certificate
 	3,  // 4: haltsafe.signer.NodeFrame.requests:type_name -> haltsafe.signer.VoteRequest
 	4,  // 5: haltsafe.signer.NodeFrame.evidence:type_name -> haltsafe.signer.Evidence
-	20, // 6: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
+	19, // 6: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
 	0,  // 7: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
 	1,  // 8: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
 	6,  // 9: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
@@ -1823,25 +1757,23 @@ var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
 	1,  // 12: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
 	8,  // 13: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
 	10, // 14: haltsafe.signer.PeerFrame.primary_heights:type_name -> haltsafe.signer.PrimaryHeight
-	19, // 15: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
-	21, // 16: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
-	21, // 17: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
+	18, // 15: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
+	20, // 16: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
+	20, // 17: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
 	0,  // 18: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
 	11, // 19: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
-	21, // 20: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
+	20, // 20: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
 	11, // 21: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
 	12, // 22: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
 	13, // 23: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
 	1,  // 24: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
 	14, // 25: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
 	15, // 26: haltsafe.signer.LogBatch.trust_roots:type_name -> haltsafe.signer.LogTrustRoot
-	17, // 27: haltsafe.signer.LogBatch.former:type_name -> haltsafe.signer.LogFormerGenesis
-	16, // 28: haltsafe.signer.LogFormerGenesis.state:type_name -> haltsafe.signer.LogBatch
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_protocol_signerpb_signer_proto_init() }
@@ -1855,7 +1787,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_protocol_signerpb_signer_proto_rawDesc), len(file_internal_signer_protocol_signerpb_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
