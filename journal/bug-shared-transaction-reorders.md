@@ -1,4 +1,4 @@
-# A transaction sent to two nodes reorders another client's transactions (open)
+# A transaction sent to two nodes reorders another client's transactions
 
 **Found by:** a model that wrote none of the code, testing external applications without nonces.
 
@@ -23,4 +23,4 @@ A backlog within the budget is still exposed, because the holder's batch can rea
 latest, and a holder stops forwarding what a block holds. A full fix seems to need a protocol change: each statement names its origin, relays keep
 one for each origin, and a predecessor releases only the successor in the chain in which it was checked.
 
-**Test:** `test/known/order_after_shared_transaction.py`, an expected failure.
+**Test:** `test/known/order_after_shared_transaction.py`, which passes since [streams](streams.md).
