@@ -96,7 +96,7 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 	confirmHalt += ". Each of the key's nodes must run or be detached"
 	resume := "signer resume --chain-id " + chainID
 	height := status.View.GetStatedHeight()
-	resumeAtHeight := fmt.Sprintf("%s --height %d", resume, height)
+	resumeAtHeight := status.View.FormatResumeCommand(chainID)
 	switch {
 	case status.Stop.IsActive():
 		return &Fence{"sole custody: another signer has used this key", "Stop that signer for good", resume}
