@@ -1,0 +1,55 @@
+package batch
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+// Route leads from a lane's owner back to the sender of a submission. Only the Transport reads it. It is immutable.
+type Route []byte
+
+// Transport moves batches away from their owners, and submissions toward them. Package tree implements it. No method
+// calls the Listener before it returns, and the Listener may call every method.
+type Transport interface {
+	// FollowLane starts to receive, announce and serve a lane: the node's own, or one from Listener.HandleLane.
+	FollowLane(descriptor Descriptor)
+	// DropLane ends that, and frees the lane's batches.
+	DropLane(lane LaneID)
+	// PublishBatch takes the next batch of the node's own lane. The Listener does not get it.
+	PublishBatch(sealed *Batch)
+	// SendSubmission sends payload toward the owner of another node's lane, and reports whether there is a first hop.
+	// It can be lost.
+	SendSubmission(lane LaneID, payload []byte) bool
+	// SendReply answers a submission to the node's own lane. It can be lost, and any hop can forge it.
+	SendReply(lane LaneID, route Route, payload []byte)
+	// GetPathDelay estimates the one-way delay to the owner of lane.
+	GetPathDelay(lane LaneID) (delay time.Duration, hasRoute bool)
+	// GetRemoteTip returns the highest sequence number of lane that a node in another site is known to hold. If no
+	// peer is in another site, any peer counts.
+	GetRemoteTip(lane LaneID) uint64
+	// FindBatch returns a retained batch, or nil.
+	FindBatch(reference Reference) *Batch
+	// FetchBatch requests a batch of any lane, followed or not, first from source if that is not nil. It calls finish
+	// once, in a later event, with nil if no peer has delivered it.
+	FetchBatch(reference Reference, source *mesh.Peer, finish func(*Batch))
+}
+
+// Listener receives the events of a Transport. Package lane implements it.
+type Listener interface {
+	// HandleLane reports a lane that a peer announces and this node does not follow, and repeats that about once a
+	// second. Nothing in descriptor is verified. An error disconnects the peer.
+	HandleLane(descriptor Descriptor) error
+	// HandleBatch gets the batches of a followed lane once each, in order, with verified signatures and links. The
+	// first may have any sequence number, and so may one after a gap that no peer retains. An error is the owner's
+	// fault: the batch is not forwarded, and HandleLaneFault follows.
+	HandleBatch(received *Batch) error
+	// HandleLaneFault reports that the Transport has dropped lane, for an invalid batch or two conflicting ones.
+	HandleLaneFault(lane LaneID, reason error)
+	// HandleRemoteTip reports that GetRemoteTip has risen.
+	HandleRemoteTip(lane LaneID)
+	// HandleSubmission gets a payload for the node's own lane. from is the last hop, which has not read it.
+	HandleSubmission(lane LaneID, from *mesh.Peer, route Route, payload []byte)
+	// HandleReply gets the payload of a SendReply.
+	HandleReply(lane LaneID, payload []byte)
+}

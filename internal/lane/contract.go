@@ -1,0 +1,66 @@
+// Package lane gets every transaction to every node once, ahead of consensus. An origin seals its clients'
+// transactions into entries, and submits each to a lane: a log of batches that one node, its owner, signs.
+//
+// The package is pure, and runs in the event loop of a mesh.Mesh.
+package lane
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
+
+// Entry is a decoded stream entry. Its transactions share the memory of Encoded.
+type Entry struct {
+	stream.Entry
+	ID      stream.ID
+	Encoded []byte
+}
+
+// Price orders transactions as the application's fee rules do. It is zero if the application has none.
+type Price uint64
+
+// Verdict is the result of an owner's check of an entry.
+type Verdict struct {
+	// IsValid is false if no honest origin can have formed the entry, as with a forged signature. A transaction that
+	// merely cannot execute leaves it true, because its entry's successors need the link.
+	IsValid bool
+	// Price is the lowest among the entry's transactions.
+	Price Price
+}
+
+// Pool is what the lanes need from the rest of the node. They call it within the event loop, so no method may block,
+// verify a transaction's signature, or call the Service before it returns.
+type Pool interface {
+	// CheckEntries precedes the sealing of other origins' entries. It calls finish in a later event, with one verdict
+	// for each entry. Calls finish in order. Each has the fixed cost of about 30 signatures.
+	CheckEntries(entries []Entry, finish func([]Verdict))
+	// DeliverEntries gets the entries of each batch, those of the node's own lane too. An entry can arrive in several
+	// batches, and before its predecessor: the pool's stream.Receiver orders them. The slice is valid during the call.
+	DeliverEntries(source batch.Reference, entries []Entry)
+	// AcceptTransactions reports that the clients of all submissions up to last may be answered.
+	AcceptTransactions(last stream.Sequence)
+}
+
+// Commit is what the lanes learn from a committed block, or at the start from the last one.
+type Commit struct {
+	Height int64
+	// CapacityBytes is what all lanes together may seal for each block, and in each BlockInterval.
+	CapacityBytes int
+	BlockInterval time.Duration
+}
+
+// Service is what the rest of the node calls, within the event loop.
+type Service interface {
+	// SubmitTransaction takes a checked transaction of a client, which must never be modified. An error is a refusal.
+	SubmitTransaction(transaction []byte, price Price) (stream.Sequence, error)
+	// RestoreTransaction takes a transaction from the origin's disk, before any submission. It cannot be refused.
+	RestoreTransaction(transaction []byte, price Price) stream.Sequence
+	// MarkDurable reports that the origin's disk holds all submissions up to last.
+	MarkDurable(last stream.Sequence)
+	// RemoveTransaction reports that a submission has committed or was dropped.
+	RemoveTransaction(sequence stream.Sequence)
+	// HandleCommit follows the RemoveTransaction calls of each block. No lane has capacity before the first call.
+	HandleCommit(commit Commit)
+}

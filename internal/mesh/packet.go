@@ -1,0 +1,132 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A packet is the number of newly acknowledged bytes (4 bytes, big-endian), followed by frames. A frame is a
+// ProtocolID (1 byte), a uvarint length and a message.
+const (
+	packetHeaderBytes = 4
+	// outboxSlackBytes is spare capacity, so that a status rarely moves the packet that it joins.
+	outboxSlackBytes = 256
+	// reportThresholdBytes is the number of received bytes that are acknowledged without waiting for another packet.
+	reportThresholdBytes = WindowBytes / 4
+)
+
+var errTruncated = errors.New("truncated mesh packet")
+
+// Send copies the concatenation of parts into the next packet for a peer, which leaves within maxDelay. A longer
+// delay lets more messages share a packet. With a delay of zero, it leaves after the current events.
+func (m *Mesh) Send(to *Peer, protocol ProtocolID, maxDelay time.Duration, parts ...[]byte) {
+	if to.isClosed {
+		return
+	}
+	to.unacknowledgedBytes += to.queueFrame(protocol, parts...)
+	to.flushAt = min(to.flushAt, m.now+maxDelay)
+	if !to.HasWindow() {
+		to.flushAt = m.now
+	}
+	if to.unacknowledgedBytes > MaxUnacknowledgedBytes {
+		m.Disconnect(to, fmt.Errorf("%d bytes are unacknowledged, limit is %d", to.unacknowledgedBytes,
+			MaxUnacknowledgedBytes))
+	}
+}
+
+// queueFrame returns the size of the frame.
+func (p *Peer) queueFrame(protocol ProtocolID, parts ...[]byte) int {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size > MaxMessageBytes {
+		panic(fmt.Sprintf("message of protocol %d has %d bytes, limit is %d", protocol, size, MaxMessageBytes))
+	}
+	start := max(len(p.outbox), packetHeaderBytes)
+	if cap(p.outbox) < start+1+binary.MaxVarintLen32+size {
+		p.outbox = slices.Grow(p.outbox, size+outboxSlackBytes)
+	}
+	p.outbox = appendFrameHeader(p.outbox[:start], protocol, size)
+	for _, part := range parts {
+		p.outbox = append(p.outbox, part...)
+	}
+	return len(p.outbox) - start
+}
+
+func appendFrameHeader(buffer []byte, protocol ProtocolID, size int) []byte {
+	return binary.AppendUvarint(append(buffer, byte(protocol)), uint64(size))
+}
+
+// cutFrame requires that frames is not empty.
+func cutFrame(frames []byte) (protocol ProtocolID, message, remainder []byte, err error) {
+	size, sizeBytes := binary.Uvarint(frames[1:])
+	if sizeBytes <= 0 || size > uint64(len(frames)-1-sizeBytes) {
+		return 0, nil, nil, errTruncated
+	}
+	if protocol = ProtocolID(frames[0]); protocol >= protocolCount || size > MaxMessageBytes {
+		return 0, nil, nil, fmt.Errorf("message has protocol %d and %d bytes, limits are %d and %d", protocol, size,
+			protocolCount-1, MaxMessageBytes)
+	}
+	body := frames[1+sizeBytes:]
+	return protocol, body[:size:size], body[size:], nil
+}
+
+func (m *Mesh) sendPacket(to *Peer) {
+	// A status that is half due joins this packet, which saves one of its own.
+	if to.statusAt-m.statusInterval/2 <= m.now || len(to.outbox) == 0 {
+		m.queueStatus(to)
+	}
+	packet := to.outbox
+	binary.BigEndian.PutUint32(packet, uint32(to.unreportedBytes))
+	to.outbox, to.flushAt, to.unreportedBytes = nil, Never, 0
+	m.driver.SendPacket(to.ID, packet)
+}
+
+// HandlePacket is the driver's event for a packet, which must never be modified. It ignores an unknown sender.
+func (m *Mesh) HandlePacket(from NodeID, packet []byte) {
+	if peer := m.peersByID[from]; peer != nil && !peer.isClosed {
+		if err := m.dispatchPacket(peer, packet); err != nil {
+			m.Disconnect(peer, err)
+		}
+	}
+}
+
+func (m *Mesh) dispatchPacket(from *Peer, packet []byte) error {
+	if len(packet) < packetHeaderBytes {
+		return errTruncated
+	}
+	acknowledgedBytes := int(binary.BigEndian.Uint32(packet))
+	if acknowledgedBytes > from.unacknowledgedBytes {
+		return fmt.Errorf("packet acknowledges %d bytes of %d", acknowledgedBytes, from.unacknowledgedBytes)
+	}
+	from.markHeard()
+	for frames := packet[packetHeaderBytes:]; len(frames) > 0 && !from.isClosed; {
+		protocol, message, remainder, err := cutFrame(frames)
+		switch {
+		case err != nil:
+		case protocol == protocolStatus:
+			err = m.handleStatus(from, message)
+		case m.protocols[protocol] == nil:
+			err = fmt.Errorf("protocol %d is not registered", protocol)
+		default:
+			from.unreportedBytes += len(frames) - len(remainder)
+			err = m.protocols[protocol].HandleMessage(from, message)
+		}
+		if err != nil {
+			return err
+		}
+		frames = remainder
+	}
+	if from.unreportedBytes >= reportThresholdBytes {
+		from.flushAt = m.now
+	}
+	hadWindow := from.HasWindow()
+	if from.unacknowledgedBytes -= acknowledgedBytes; !hadWindow && from.HasWindow() {
+		m.notifyProtocols(Protocol.ResumeSending, from)
+	}
+	return nil
+}

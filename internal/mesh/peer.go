@@ -1,0 +1,51 @@
+package mesh
+
+import "time"
+
+const (
+	// WindowBytes bounds the bytes that a peer has not acknowledged, for senders that ask HasWindow. It allows 2 MB/s
+	// over a round trip of 200 ms.
+	WindowBytes = 512 << 10
+	// MaxMessageBytes bounds a message.
+	MaxMessageBytes = 2 << 20
+	// MaxUnacknowledgedBytes bounds those bytes for all senders. A peer that falls further behind is disconnected.
+	MaxUnacknowledgedBytes = 8 << 20
+	// maxSiteRoundTrip separates the peers in this node's site from the others.
+	maxSiteRoundTrip = 4 * time.Millisecond
+	// silenceMargin is how long a peer stays usable after its next status was due.
+	silenceMargin = 750 * time.Millisecond
+)
+
+// Peer is one connection. A node that connects again is a new Peer. Protocols must not modify it.
+type Peer struct {
+	Link
+	// Index is the lowest number that no other peer had at AddPeer. Protocols index their own tables by it.
+	Index int
+	// Load is the peer's Self.Load, as of its last status.
+	Load float64
+
+	mesh        *Mesh
+	isClosed    bool
+	usableUntil time.Duration
+	// statusInterval is the one that the peer has announced, or zero before its first status.
+	statusInterval time.Duration
+
+	// outbox holds the framed messages of the next packet, which leaves at flushAt or statusAt, whichever is first.
+	outbox            []byte
+	flushAt, statusAt time.Duration
+	// These count the bytes of framed messages other than statuses.
+	unacknowledgedBytes, unreportedBytes int
+}
+
+// IsUsable reports whether the peer is connected, has sent a status, and has not been silent since.
+func (p *Peer) IsUsable() bool { return !p.isClosed && p.mesh.now < p.usableUntil }
+
+// IsInOtherSite reports whether the round trip is too long for one data center.
+func (p *Peer) IsInOtherSite() bool { return p.RoundTrip > maxSiteRoundTrip }
+
+// HasWindow reports whether a cursor may send another message, of any size. Otherwise it waits for ResumeSending.
+func (p *Peer) HasWindow() bool { return !p.isClosed && p.unacknowledgedBytes < WindowBytes }
+
+// GetUnacknowledgedBytes returns the size of the messages that the peer is not known to have handled. Every packet of
+// the peer acknowledges, so the result lags by up to a round trip and a status interval.
+func (p *Peer) GetUnacknowledgedBytes() int { return p.unacknowledgedBytes }
