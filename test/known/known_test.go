@@ -1,6 +1,6 @@
 //go:build known
 
-// Package known_test holds an expected failure for each known issue of README.md. See the README.md beside it.
+// Package known_test holds an expected failure for each known issue and limit. See the README.md beside it.
 package known_test
 
 import (
@@ -17,7 +17,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 )
 
-const fixedMessage = "the issue no longer shows: replace this test with an ordinary one, and update README.md"
+const fixedMessage = "the issue no longer shows: replace this test with an ordinary one, and update the manual"
 
 type expectedFailure struct {
 	// symptom is a regular expression for the text after "FAIL: " in the script's last line.
@@ -117,9 +117,13 @@ func TestKnownIssuesShow(t *testing.T) {
 	}
 }
 
-func TestEveryScriptRunsAndIsInTheReadme(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
-	require.NoError(t, err)
+func TestEveryScriptRunsAndIsInTheManual(t *testing.T) {
+	var manual []byte
+	for _, name := range []string{"known-issues.md", "design/fault-model.md", "performance.md"} {
+		page, err := os.ReadFile("../../docs/" + name)
+		require.NoError(t, err)
+		manual = append(manual, page...)
+	}
 	scripts, err := filepath.Glob("*.py")
 	require.NoError(t, err)
 	for _, script := range scripts {
@@ -127,6 +131,6 @@ func TestEveryScriptRunsAndIsInTheReadme(t *testing.T) {
 			continue
 		}
 		assert.Contains(t, expectedFailures, script)
-		assert.True(t, strings.Contains(string(readme), "(test/known/"+script+")"), "README.md does not link %s", script)
+		assert.True(t, strings.Contains(string(manual), "/test/known/"+script+")"), "the manual does not link %s", script)
 	}
 }
