@@ -37,3 +37,28 @@ A mistake that the tests found: the exchange skipped the receiver's active segme
 
 Replica, segment name and byte offset identify a batch on every copy, and can serve as a cursor. Records are JSON, so the chain, the full hash and the
 requesting node can be added without a new format. They are not recorded yet.
+
+## Measurements
+
+One machine, four cores, with other work on the host. "Before" is `7b3978d4`. `haltsafe bench signer --duration 6s`, alternated; no request was refused or unanswered.
+
+| Row | Before | After |
+|---|---|---|
+| `no-delay`, p50 in ms | 5.1, 4.8, 4.4 | 4.2, 4.7, 4.7 |
+| `no-delay`, p99 in ms | 10.9, 10.1, 8.0 | 10.0, 9.6, 14.4 |
+| `saturation`, signatures a second, "before" run first | 20,808, 19,116, 20,313 | 20,193, 17,633, 17,050 |
+| The same, "after" run first | 16,271, 14,994, 15,464 | 18,753, 17,281, 17,353 |
+
+The first three pairs suggested a loss of 3 to 16%. In the opposite order the other binary lost, so the order explains it. Signing during the copy of a backlog was not measured.
+
+`signer journal`, one run each, in seconds. The large journal is synthetic: 480 MiB of format 1 from one replica, with 3 million heights of 60 keys.
+Tests shared the cores, more so during the "before" runs, so these show no gain.
+
+| Query | Before | After |
+|---|---|---|
+| One entry stored | 0.12 | 0.07 |
+| Large: the last 100 | 0.24 | 0.07 |
+| Large: the last 10,000 | 0.61 | 0.32 |
+| Large: one of the oldest heights | 4.8 | 2.5 |
+
+Both peers had the large journal 132 s after the upgrade, over loopback. The copy pauses for four fifths of the time.
