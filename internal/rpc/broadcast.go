@@ -94,11 +94,8 @@ func (s *Server) submitTransaction(
 	// An external application may refuse a replay with any code.
 	mayBeReplay := result.Err == nil && !result.Response.IsOK() && s.blocks.interpreter == nil
 	isKnown := errors.Is(result.Err, mempool.ErrDuplicate) || errors.Is(result.Err, mempool.ErrCommitted)
-	if errors.Is(result.Err, context.DeadlineExceeded) {
-		return result, found, errCheckTimeout
-	}
 	if isUnavailable(result.Err) {
-		return result, found, jsonrpc.NewServerError("%v", result.Err)
+		return result, found, describeUnavailability(result.Err)
 	}
 	if !isNonceUsed && !mayBeReplay && !isKnown {
 		return result, found, result.Err
@@ -130,6 +127,14 @@ func isUnavailable(err error) bool {
 		mempool.ErrNotSaved, mempool.ErrMissingBlocks, context.DeadlineExceeded,
 	}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// describeUnavailability keeps the text of a write's timeout, since that transaction is pending and may commit.
+func describeUnavailability(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, mempool.ErrNotSaved) {
+		return errCheckTimeout
+	}
+	return jsonrpc.NewServerError("%v", err)
 }
 
 // broadcastTransaction serves broadcast_tx_async too: answering earlier would lose refusals.

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/client"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -95,6 +98,12 @@ func TestNodeWithoutPeerAcceptsNothing(t *testing.T) {
 	codes, err := node.client.BroadcastBatch(t.Context(), node.signTransfers(1))
 	require.NoError(t, err)
 	require.Equal(t, []uint32{rpcclient.CodeUnavailable}, codes)
+}
+
+func TestWriteTimeoutIsNotReportedAsCheckTimeout(t *testing.T) {
+	require.ErrorIs(t, describeUnavailability(context.DeadlineExceeded), errCheckTimeout)
+	writeErr := fmt.Errorf("%w: %w; the transaction may still commit", mempool.ErrNotSaved, context.DeadlineExceeded)
+	require.ErrorContains(t, describeUnavailability(writeErr), writeErr.Error())
 }
 
 func TestIsolatedNodeAnswersOnlyForGivenHeight(t *testing.T) {
