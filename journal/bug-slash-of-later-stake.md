@@ -33,3 +33,12 @@ Evidence is in memory until it commits, so a restart of all its holders, as at a
 
 **Cost:** About 140 bytes for a delegation's first deposit, and 73 for each further one. An undelegation takes 4 µs for each deposit that it
 moves (`BenchmarkMoveDeposits`, one machine). A top-up pays the record fee.
+
+**Check by another model.** 250 random histories under rules versions 1 to 3 gave the hashes of 0.3.0. Another 250, under versions up to 4,
+kept the supply through checkpoints and exports. It found three faults. The times are from one busy machine, one run each.
+
+- Stake that was delegated and undelegated in one block paid if offenses surrounded it. The test's model shared the formula. Both are fixed.
+- Nothing bounds the deposits that one block moves. Undelegating a week of top-ups, one in each block (604,800), took 5.2 s. Open: a bound needs
+  unbondings that share their delegation's queue instead of copying it.
+- Each later offense visits all of the validator's delegations again, and evidence has no fee. With 49,000 delegations each such block took
+  0.21 to 0.25 s, against under 1 ms in version 3. Open: delaying the slashes would also delay the unbonding queue, so it needs an index of deposits by validator and height.
