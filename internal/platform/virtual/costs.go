@@ -28,6 +28,7 @@ var workKinds = [WorkKindCount]workKind{
 	HintedSignature:     {"hinted_signature", 8_500},
 	UnhintedSignature:   {"unhinted_signature", 18_500},
 	Handshake:           {"handshake", 600_000},
+	MeshEvent:           {"mesh_event", 4_000},
 }
 
 type workKind struct {

@@ -34,6 +34,8 @@ const (
 	HintedSignature
 	UnhintedSignature
 	Handshake
+	// MeshEvent is one event or flush of a mesh, with the work of its protocols that has no unit above.
+	MeshEvent
 	// WorkKindCount is the number of units above.
 	WorkKindCount
 )

@@ -1,9 +1,6 @@
 package load
 
 import (
-	"math"
-	"math/rand/v2"
-	"sort"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app"
@@ -13,7 +10,6 @@ import (
 const (
 	// tickInterval is the resolution of arrival times.
 	tickInterval      = 10 * time.Millisecond
-	defaultSize       = 200
 	maxAmount         = 1000
 	maxFee            = 10
 	maxDuplicateDelay = 30 * time.Second
@@ -33,13 +29,10 @@ type arrival struct {
 // generator turns the seed into arrivals. It has no clock and does not depend
 // on the chain, so the load is an open loop.
 type generator struct {
+	*Sampler
 	config      *Config
 	domain      transaction.Domain
 	wrongDomain transaction.Domain
-	random      *rand.Rand
-	// zipfWeights and sizeWeights are cumulative.
-	zipfWeights []float64
-	sizeWeights []float64
 	nextNonces  []uint64
 
 	tick int64
@@ -52,26 +45,13 @@ type generator struct {
 func newGenerator(config *Config) *generator {
 	traffic := &config.Traffic
 	return &generator{
-		config:      config,
-		domain:      transaction.NewDomain(config.ChainID),
-		wrongDomain: transaction.NewDomain(config.ChainID + "-other"),
-		random:      rand.New(rand.NewPCG(uint64(config.Seed), 0)),
-		zipfWeights: accumulateWeights(traffic.Accounts, func(rank int) float64 {
-			return math.Pow(float64(rank+1), -traffic.Zipf)
-		}),
-		sizeWeights:      accumulateWeights(len(traffic.Bytes), func(index int) float64 { return traffic.Bytes[index][1] }),
+		Sampler:          NewSampler(traffic, config.Seed),
+		config:           config,
+		domain:           transaction.NewDomain(config.ChainID),
+		wrongDomain:      transaction.NewDomain(config.ChainID + "-other"),
 		nextNonces:       make([]uint64, traffic.Accounts),
 		duplicatesByTick: map[int64][]arrival{},
 	}
-}
-
-func accumulateWeights(count int, getWeight func(int) float64) []float64 {
-	weights, total := make([]float64, count), 0.0
-	for index := range weights {
-		total += getWeight(index)
-		weights[index] = total
-	}
-	return weights
 }
 
 // getNextOffset returns the time of the next tick, from time 0.
@@ -79,22 +59,12 @@ func (g *generator) getNextOffset() time.Duration {
 	return time.Duration(g.tick) * tickInterval
 }
 
-func (g *generator) getRate(offset time.Duration) float64 {
-	rate := g.config.Traffic.PerSecond
-	for _, burst := range g.config.Traffic.Bursts {
-		if offset >= burst.At.Duration() && offset < (burst.At+burst.For).Duration() {
-			rate = burst.PerSecond
-		}
-	}
-	return rate
-}
-
 // generateTick returns the new transactions of the next tick, and the earlier
 // ones that are due again. Arrival times are the scheduled ones, so a late
 // generator shows as latency.
 func (g *generator) generateTick(start time.Time) (arrivals, duplicates []arrival) {
 	traffic, offset := &g.config.Traffic, g.getNextOffset()
-	expectedCount := g.getRate(offset) * tickInterval.Seconds()
+	expectedCount := g.GetRate(offset) * tickInterval.Seconds()
 	arrivalNs := start.Add(offset).UnixNano()
 	for g.validCredit += expectedCount; g.validCredit >= 1; g.validCredit-- {
 		created := g.createTransfer(arrivalNs, "")
@@ -114,30 +84,15 @@ func (g *generator) generateTick(start time.Time) (arrivals, duplicates []arriva
 	return arrivals, duplicates
 }
 
-func (g *generator) drawWeighted(weights []float64) int {
-	return sort.SearchFloat64s(weights, g.random.Float64()*weights[len(weights)-1])
-}
-
-func (g *generator) drawAccount() int {
-	if hot := g.config.Traffic.Hot; hot.Accounts > 0 && g.random.Float64() < hot.Share {
-		return g.random.IntN(hot.Accounts)
-	}
-	return g.drawWeighted(g.zipfWeights)
-}
-
 func (g *generator) drawMemo() []byte {
-	size := defaultSize
-	if len(g.sizeWeights) > 0 {
-		size = int(g.config.Traffic.Bytes[g.drawWeighted(g.sizeWeights)][0])
-	}
-	return memoPadding[:min(max(0, size-transaction.TransferSize), len(memoPadding))]
+	return memoPadding[:min(max(0, g.DrawSize()-transaction.TransferSize), len(memoPadding))]
 }
 
 // createTransfer draws a transfer. An invalid one carries the sender's next
 // nonce without using it up, so its defect is its only fault.
 func (g *generator) createTransfer(arrivalNs int64, defect Defect) (created arrival) {
 	created.Transfer = Transfer{
-		ArrivalNs: arrivalNs, Sender: g.drawAccount(), Recipient: g.drawAccount(), Defect: defect,
+		ArrivalNs: arrivalNs, Sender: g.DrawAccount(), Recipient: g.DrawAccount(), Defect: defect,
 		Amount: 1 + g.random.Uint64N(maxAmount), Fee: 1 + g.random.Uint64N(maxFee),
 	}
 	memo, truncatedShare := g.drawMemo(), g.random.Float64()

@@ -1,0 +1,180 @@
+// Package meshhost runs a mesh.Mesh in one goroutine, over the connections of a p2p.Host.
+//
+// No node starts it yet. It carries lanes, which deliver each transaction once ahead of consensus, and it replaces the
+// relays once the pool, proposals and votes run on it. See journal/mesh-and-lanes.md.
+package meshhost
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
+)
+
+const (
+	packetChannel p2p.Channel = 6
+	// maxBacklogBytes bounds the packets of one peer that wait for the socket, and those that wait for the loop. The
+	// mesh's own limit is lower, but does not count statuses.
+	maxBacklogBytes = mesh.MaxUnacknowledgedBytes + 1<<20
+	// eventOverheadBytes is counted for each waiting packet, so that empty ones are bounded too.
+	eventOverheadBytes = 64
+	// sampleInterval spaces the updates of mesh.Self and of each mesh.Link.
+	sampleInterval = time.Second
+)
+
+// Loop owns a mesh and its protocols.
+type Loop struct {
+	// Mesh may be used before Run, and afterwards only within the loop.
+	Mesh *mesh.Mesh
+
+	host      *p2p.Host
+	startedAt time.Time
+	events    queue
+	jobs      queue
+
+	// These belong to the loop.
+	validators  *chain.ValidatorSet
+	connections map[mesh.NodeID]p2p.Peer
+	sampleTimer *mesh.Timer
+	sampledAt   time.Duration
+	sampledCPU  time.Duration
+	// sentBytes counts from sampledAt.
+	sentBytes int
+}
+
+// New registers a mesh with host, which must not be running yet.
+func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
+	loop := &Loop{
+		host: host, startedAt: time.Now(), events: newQueue(), jobs: newQueue(), validators: validators,
+		connections: map[mesh.NodeID]p2p.Peer{}, sampledCPU: virtual.ReadCPUTime(),
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	self := mesh.Self{ID: mesh.NodeID(host.ID()), ChainID: chainID}
+	loop.Mesh = mesh.New(self, driver{loop}, rand.New(rand.NewChaCha8(seed)))
+	loop.sampleTimer = loop.Mesh.NewTimer(func() {
+		loop.sampleLoad()
+		loop.sampleHost()
+	})
+	loop.sampleHost()
+	host.OnPeerChange(func(peer p2p.Peer, isConnected bool) {
+		loop.Post(func() { loop.handlePeerChange(peer, isConnected) })
+	})
+	host.Register(packetChannel, p2p.Limits{
+		Name: "mesh", Priority: p2p.PriorityNormal, MaxMessageBytes: maxBacklogBytes, MaxQueueBytes: maxBacklogBytes,
+	}, loop.receivePacket)
+	return loop
+}
+
+// Post runs event in the loop, after all that were posted before. It never blocks, so callers bound their events.
+func (l *Loop) Post(event func()) { l.events.push(event, p2p.ID{}, 0) }
+
+// SetValidators replaces the set from which the total power is read.
+func (l *Loop) SetValidators(validators *chain.ValidatorSet) {
+	l.Post(func() { l.validators = validators })
+}
+
+// Run handles events and jobs until ctx ends.
+func (l *Loop) Run(ctx context.Context) {
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	worker.Go(func() {
+		for l.jobs.waitForCalls(ctx, nil) {
+			l.jobs.runCalls()
+		}
+	})
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for armedDeadline := time.Duration(0); l.events.waitForCalls(ctx, timer.C); {
+		l.Mesh.SetTime(time.Since(l.startedAt))
+		virtual.Charge(virtual.MeshEvent, 1+l.events.runCalls())
+		if deadline := l.Mesh.Flush(); deadline != armedDeadline {
+			armedDeadline = deadline
+			timer.Reset(deadline - time.Since(l.startedAt))
+		}
+	}
+}
+
+func (l *Loop) receivePacket(from p2p.ID, packet []byte) error {
+	event := func() { l.Mesh.HandlePacket(mesh.NodeID(from), packet) }
+	if backlogBytes := l.events.push(event, from, len(packet)+eventOverheadBytes); backlogBytes > maxBacklogBytes {
+		return fmt.Errorf("%d received bytes are unhandled, limit is %d", backlogBytes, maxBacklogBytes)
+	}
+	return nil
+}
+
+func (l *Loop) handlePeerChange(peer p2p.Peer, isConnected bool) {
+	if id := mesh.NodeID(peer.ID); isConnected {
+		l.connections[id] = peer
+		l.Mesh.AddPeer(l.describeLink(peer))
+	} else {
+		delete(l.connections, id)
+		l.Mesh.RemovePeer(id)
+	}
+}
+
+func (l *Loop) describeLink(peer p2p.Peer) mesh.Link {
+	return mesh.Link{
+		ID: mesh.NodeID(peer.ID), Power: l.getValidatorPower(peer.Validator),
+		RoundTrip: l.host.EstimateRoundTrip(peer.ID), IsGuarded: peer.IsGuarded,
+	}
+}
+
+func (l *Loop) getValidatorPower(validator chain.Address) int64 {
+	if index, found := l.validators.IndexOf(validator); found {
+		return l.validators.At(index).Power
+	}
+	return 0
+}
+
+func (l *Loop) sampleHost() {
+	self := &l.Mesh.Self
+	self.Power, self.TotalPower = l.getValidatorPower(l.host.GetValidator()), l.validators.TotalPower()
+	self.Credential, self.IsPublic, self.UplinkRate = l.host.GetEndorsement(), !l.host.IsGuarded(), l.host.GetUplinkRate()
+	for _, peer := range l.Mesh.GetPeers() {
+		peer.Link = l.describeLink(l.connections[peer.ID])
+	}
+	l.sampleTimer.Reset(sampleInterval)
+}
+
+func (l *Loop) sampleLoad() {
+	cpuTime, seconds := virtual.ReadCPUTime(), (l.Mesh.Now() - l.sampledAt).Seconds()
+	cpuSeconds := (cpuTime - l.sampledCPU).Seconds() / float64(virtual.GetThreadCount())
+	l.Mesh.Self.Load = min(max(cpuSeconds, float64(l.sentBytes)/l.Mesh.Self.UplinkRate)/seconds, 1)
+	l.sampledAt, l.sampledCPU, l.sentBytes = l.Mesh.Now(), cpuTime, 0
+}
+
+// driver implements mesh.Driver.
+type driver struct{ *Loop }
+
+func (d driver) SendPacket(to mesh.NodeID, packet []byte) {
+	d.sentBytes += len(packet)
+	d.host.SendOrClose(d.connections[to], packetChannel, packet)
+}
+
+func (d driver) ClosePeer(id mesh.NodeID, reason error) { d.host.Disconnect(p2p.ID(id), reason) }
+
+func (d driver) StartJob(work, finish func()) {
+	d.jobs.push(func() {
+		work()
+		d.Post(finish)
+	}, p2p.ID{}, 0)
+}
+
+func (d driver) Sign(signBytes []byte) chain.Signature { return d.host.Sign(signBytes) }
+
+func (driver) VerifySignature(signer mesh.NodeID, signBytes []byte, signature chain.Signature) bool {
+	return chain.PublicKey(signer).Verify(signBytes, signature)
+}
+
+func (d driver) ResolvePower(node mesh.NodeID, credential []byte) (int64, error) {
+	validator, err := d.host.VerifyEndorsement(p2p.ID(node), credential)
+	return d.getValidatorPower(validator), err
+}

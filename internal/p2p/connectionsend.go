@@ -1,0 +1,16 @@
+package p2p
+
+import "errors"
+
+var errQueueFull = errors.New("the send queue is full")
+
+// SendOrClose is Send for a protocol that keeps state for each connection, and so can lose no message. It closes the
+// connection if the queue is full. peer is the argument of an OnPeerChange observer: once that connection has ended,
+// nothing is sent, even if the node has connected again.
+func (h *Host) SendOrClose(peer Peer, channel Channel, payload []byte) {
+	conn := h.getConnection(peer.ID)
+	isCurrent := conn != nil && conn.ConnectedAt.Equal(peer.ConnectedAt) && conn.Outbound == peer.Outbound
+	if isCurrent && !conn.send(h.channels[channel], payload) {
+		conn.close(errQueueFull)
+	}
+}
