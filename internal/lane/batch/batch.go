@@ -51,8 +51,12 @@ type Batch struct {
 	// Previous is zero in the first batch.
 	Previous chain.Hash
 	// Encoded is the header and the body.
-	Encoded []byte
+	Encoded  []byte
+	bodyHash chain.Hash
 }
+
+// Summary is the header of a batch and the hash of its body, which suffice to verify the signature.
+type Summary [HeaderBytes + sha256.Size]byte
 
 // Seal returns the batch after previous, signed by node. Before the first batch, previous has only its Lane.
 func Seal(node *mesh.Mesh, previous Reference, body []byte) *Batch {
@@ -82,12 +86,25 @@ func Decode(lane LaneID, encoded []byte) (*Batch, error) {
 			len(encoded), HeaderBytes, HeaderBytes+MaxBodyBytes)
 	}
 	virtual.Charge(virtual.HashedKilobyte, 1+len(encoded)>>10)
-	decoded := &Batch{Reference{Lane: lane, Sequence: sequence}, chain.Hash(encoded[previousOffset:]), encoded}
-	hasher := sha256.New()
-	hasher.Write(binary.BigEndian.AppendUint64(lane.Owner[:], lane.Epoch))
-	hasher.Write(encoded[sequenceOffset:])
-	hasher.Sum(decoded.Hash[:0])
-	return decoded, nil
+	return hashHeader(lane, encoded, sha256.Sum256(encoded[HeaderBytes:])), nil
+}
+
+// DecodeSummary returns a batch without its body. It does not verify the signature.
+func DecodeSummary(lane LaneID, summary Summary) *Batch {
+	return hashHeader(lane, summary[:HeaderBytes], chain.Hash(summary[HeaderBytes:]))
+}
+
+func hashHeader(lane LaneID, encoded []byte, bodyHash chain.Hash) *Batch {
+	preimage := binary.BigEndian.AppendUint64(append(make([]byte, 0, 128), lane.Owner[:]...), lane.Epoch)
+	preimage = append(append(preimage, encoded[sequenceOffset:HeaderBytes]...), bodyHash[:]...)
+	reference := Reference{lane, PeekSequence(encoded), sha256.Sum256(preimage)}
+	return &Batch{reference, chain.Hash(encoded[previousOffset:]), encoded, bodyHash}
+}
+
+// GetSummary returns the proof that the owner has signed b.
+func (b *Batch) GetSummary() (summary Summary) {
+	copy(summary[copy(summary[:], b.Encoded[:HeaderBytes]):], b.bodyHash[:])
+	return summary
 }
 
 // GetBody returns the part that only package lane reads.

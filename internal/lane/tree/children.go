@@ -1,0 +1,231 @@
+package tree
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// maxChildCount bounds the children of a lane that a node invites. It accepts further repairs within its capacity.
+	maxChildCount = 8
+	// maxUplinkShare is the part of the uplink for all children, apart from each lane's first and guarded ones.
+	maxUplinkShare = 0.5
+	// invitedCopyCount bounds the invited children, in copies of all lanes. The mean over a network is one.
+	invitedCopyCount = 2.5
+	// Above maxLoad, a node serves at most overloadedCopyCount copies.
+	maxLoad             = 0.85
+	overloadedCopyCount = 1.25
+	// evictionThreshold is the served rate, as a multiple of the capacity, above which a node evicts children.
+	evictionThreshold = 1.2
+	// minLaneRate is the number of bytes per second that an idle lane counts for, so that its tree is balanced too.
+	minLaneRate = 4 << 10
+	// fullCost is the cost of a node that serves as much as it invites.
+	fullCost = 120 * time.Millisecond
+	// A refused repair still gets up to maxRefusalBatchCount batches, from refusalUplinkShare of the uplink.
+	maxRefusalBatchCount = 8
+	refusalUplinkShare   = 0.1
+)
+
+// cursor is a peer's subscription at this node. It takes the place of a send queue.
+type cursor struct {
+	isChild bool
+	sentTip uint64
+	// isAnswerDue is set from a repair until its first batch.
+	isAnswerDue bool
+}
+
+// budget accounts for what a node sends to its children.
+type budget struct {
+	// laneRate is the sum of getRate over all lanes, and servedRate that over all children.
+	laneRate, servedRate float64
+	// refusalBytes is what refused repairs can still get in this maintenanceInterval.
+	refusalBytes float64
+}
+
+func (l *lane) getRate() float64 { return max(l.byteRate, minLaneRate) }
+
+func (t *Trees) sumRates() {
+	t.budget.laneRate, t.budget.servedRate = 0, 0
+	for _, followed := range t.lanes {
+		t.budget.laneRate += followed.getRate()
+		t.budget.servedRate += followed.getRate() * float64(followed.childCount)
+	}
+}
+
+// computeCapacity returns the number of bytes per second that the node can serve.
+func (t *Trees) computeCapacity() float64 {
+	capacity := maxUplinkShare * t.mesh.Self.UplinkRate
+	if t.mesh.Self.Load > maxLoad {
+		return min(capacity, overloadedCopyCount*t.budget.laneRate)
+	}
+	return capacity
+}
+
+// computeInvitedRate returns the served rate up to which the node offers slots. Few or idle lanes cost little, so they
+// may have maxChildCount children.
+func (t *Trees) computeInvitedRate() float64 {
+	return min(t.computeCapacity(), max(invitedCopyCount*t.budget.laneRate, maxChildCount*minLaneRate))
+}
+
+func (t *Trees) computeCost() time.Duration {
+	utilization := min(2, max(t.budget.servedRate/max(1, t.computeInvitedRate()), t.mesh.Self.Load))
+	return time.Duration(float64(fullCost) * utilization * utilization)
+}
+
+// hasSlot reserves one child for each lane, so that no tree ends at a full node.
+func (t *Trees) hasSlot(followed *lane) bool {
+	limit := t.computeInvitedRate()
+	if followed.isOwn {
+		limit = t.computeCapacity()
+	}
+	return followed.childCount == 0 ||
+		followed.childCount < maxChildCount && t.budget.servedRate+followed.getRate() <= limit
+}
+
+func (t *Trees) updateBudget(elapsed time.Duration) {
+	for _, followed := range t.lanes {
+		followed.byteRate += (float64(followed.unmeasuredBytes)/elapsed.Seconds() - followed.byteRate) / 4
+		followed.unmeasuredBytes = 0
+	}
+	t.sumRates()
+	allowance := refusalUplinkShare * t.mesh.Self.UplinkRate * maintenanceInterval.Seconds()
+	t.budget.refusalBytes = min(0, t.budget.refusalBytes) + allowance
+	for _, peer := range t.mesh.GetPeers() {
+		t.neighbors[peer.Index].fetchedBytes = 0
+	}
+	// Evictions are gradual, because the load and the uplink rate are estimates.
+	targetRate := max(evictionThreshold*t.computeCapacity(), t.budget.servedRate*7/8)
+	for t.budget.servedRate > targetRate {
+		lightest := t.findLightestChild(nil)
+		if lightest == nil {
+			return
+		}
+		t.refuseChild(lightest)
+	}
+}
+
+// findLightestChild returns the child with the least power, or nil. It spares guarded peers, and the only child of
+// each lane other than contested.
+func (t *Trees) findLightestChild(contested *lane) (lightest *edge) {
+	for _, followed := range t.lanes {
+		if followed.childCount == 1 && followed != contested {
+			continue
+		}
+		for _, child := range followed.edges {
+			if child.isChild && !child.peer.IsGuarded && (lightest == nil || child.peer.Power < lightest.peer.Power) {
+				lightest = child
+			}
+		}
+	}
+	return lightest
+}
+
+// admitChild reports whether child gets a cursor. For a repair, it evicts a lighter child if it must.
+func (t *Trees) admitChild(child *edge, isRepair bool) bool {
+	if child.peer.IsGuarded || t.hasSlot(child.lane) {
+		return true
+	}
+	if !isRepair {
+		return false
+	}
+	if t.budget.servedRate+child.lane.getRate() <= t.computeCapacity() {
+		return true
+	}
+	lightest := t.findLightestChild(child.lane)
+	if lightest == nil || lightest.peer.Power >= child.peer.Power {
+		return false
+	}
+	t.refuseChild(lightest)
+	return true
+}
+
+func (t *Trees) handleSubscription(child *edge, tip uint64, isRepair bool, maxAge time.Duration) {
+	followed := child.lane
+	t.removeChild(child)
+	if maxAge != 0 {
+		tip = max(tip, followed.getExpiredTip())
+		for tip < followed.getTip() && t.mesh.Now()-followed.findRecord(tip+1).storedAt > maxAge &&
+			tip+1 < followed.getTip() {
+			tip++
+		}
+	}
+	child.sentTip = tip
+	switch {
+	case isRepair && followed.findRecord(tip+1) == nil:
+		t.refuseChild(child)
+	case t.admitChild(child, isRepair):
+		child.isChild, child.isAnswerDue = true, isRepair
+		followed.childCount++
+		t.sumRates()
+		t.forwardBatches(followed)
+	default:
+		for count := 0; isRepair && count < maxRefusalBatchCount && t.budget.refusalBytes > 0; count++ {
+			t.budget.refusalBytes -= float64(t.sendNextBatch(child))
+		}
+		t.refuseChild(child)
+	}
+}
+
+func (t *Trees) handleCancellation(child *edge) {
+	if child.isAnswerDue {
+		t.refuseChild(child)
+	}
+	t.removeChild(child)
+}
+
+func (t *Trees) refuseChild(child *edge) {
+	t.removeChild(child)
+	t.sendMessage(child.peer.Peer, 0, []byte{kindRefusal, child.lane.alias})
+}
+
+func (t *Trees) removeChild(child *edge) {
+	if child.isChild {
+		child.cursor = cursor{}
+		child.lane.childCount--
+		t.sumRates()
+	}
+}
+
+// sendNextBatch returns the size of the batch, or zero if there is none or the window is full.
+func (t *Trees) sendNextBatch(child *edge) int {
+	followed := child.lane
+	next := followed.findRecord(child.sentTip + 1)
+	if next == nil || !child.peer.HasWindow() {
+		return 0
+	}
+	child.sentTip, child.isAnswerDue = next.Sequence, false
+	header := appendDuration(append(make([]byte, 0, 2+pathBytes), kindBatch, followed.alias), followed.path.delay)
+	header = append(header, followed.path.hopCount, encodeBool(followed.path.hasLeftSite))
+	t.sendMessage(child.peer.Peer, 0, header, next.Encoded)
+	return len(next.Encoded)
+}
+
+// advanceCursor sends one batch, and reports whether it did. It ends the subscription of a child that is silent, or
+// whose next batch has expired.
+func (t *Trees) advanceCursor(child *edge) bool {
+	if child.isChild && (child.sentTip < child.lane.getExpiredTip() || !child.peer.IsUsable()) {
+		t.refuseChild(child)
+	}
+	return child.isChild && t.sendNextBatch(child) > 0
+}
+
+func (t *Trees) forwardBatches(followed *lane) {
+	for _, child := range followed.edges {
+		for t.advanceCursor(child) {
+		}
+	}
+}
+
+// ResumeSending serves the peer's lanes in turn, from a random one.
+func (t *Trees) ResumeSending(to *mesh.Peer) {
+	edges, firstAlias := &t.neighbors[to.Index].edges, t.mesh.Random.IntN(MaxLaneCount)
+	for hasSent := true; hasSent; {
+		hasSent = false
+		for offset := range MaxLaneCount {
+			if child := edges[(firstAlias+offset)%MaxLaneCount]; child != nil && t.advanceCursor(child) {
+				hasSent = true
+			}
+		}
+	}
+}

@@ -1,0 +1,294 @@
+package tree
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// repairDelay is how long a parent may take to deliver a batch that another peer has reported. It grows by
+	// duplicateBackoff times the share of duplicates, because repairs only add to the queue of a saturated node.
+	repairDelay      = 150 * time.Millisecond
+	duplicateBackoff = 10
+	// skipDelay is how long a node waits for a peer that retains its next batch, before it continues after a gap.
+	skipDelay = mesh.MaxStatusInterval
+	// JoinPeriod is how far before FollowLane a lane's batches start, and how far back they resume after a gap.
+	JoinPeriod = 3 * time.Second
+	// answerTimeout is how long a peer may take to answer a request, besides two round trips.
+	answerTimeout = 400 * time.Millisecond
+	// withholdingTimeout is the time after which a peer that owes an answer is disconnected.
+	withholdingTimeout = 8 * time.Second
+	// raceMargin is the time for a candidate to send its backlog. After that and a round trip, the next batch decides.
+	raceMargin = 20 * time.Millisecond
+	// retryDelay is the time between the end of a subscription and a repair over the same edge, and trialRetryDelay
+	// that until a trial.
+	retryDelay      = 250 * time.Millisecond
+	trialRetryDelay = 10 * time.Second
+	// minTrialGain is the expected gain that justifies a trial's duplicates.
+	minTrialGain = 30 * time.Millisecond
+	// maxTrialCount bounds the trials in each maintenanceInterval.
+	maxTrialCount = 2
+	// A peer is suspect for suspicionPeriod after a timeout, and proven for provenPeriod after a new batch.
+	suspicionPeriod = 10 * time.Second
+	provenPeriod    = 30 * time.Second
+)
+
+// subscription is the state of this node's last request over an edge.
+type subscription struct {
+	subscribedTip uint64
+	// activeAt is the time of the request or of the last batch since, and endedAt is zero before the first end.
+	subscribedAt, activeAt, endedAt time.Duration
+	// isRepair is set if the peer had claimed a batch after subscribedTip. It then owes a batch or a refusal.
+	isRepair, isAnswerOwed bool
+	// maySkip is set if the first batch need not follow the tip.
+	maySkip bool
+}
+
+// reputation is what ranks a peer as a parent in all lanes.
+type reputation struct {
+	// cost is the delay that the peer asks children to add when they compare it with other parents.
+	cost                      time.Duration
+	suspectUntil, provenUntil time.Duration
+	// sourceCount is the number of this node's subscriptions at the peer.
+	sourceCount int
+}
+
+func (n *neighbor) getAnswerTimeout() time.Duration { return 2*n.RoundTrip + answerTimeout }
+
+func (e *edge) isSource() bool { return e == e.lane.parent || e == e.lane.candidate }
+
+// requiresSkip reports whether the peer no longer retains the batch after this node's tip.
+func (e *edge) requiresSkip() bool { return e.lane.last != nil && e.expiredTip > e.lane.getTip() }
+
+func (e *edge) hasEndedWithin(period, now time.Duration) bool {
+	return e.endedAt != 0 && now < e.endedAt+period
+}
+
+// computeCost adds a share of the round trip for each lane on the connection. A lost packet delays all of them by a
+// round trip, and halves their common congestion window.
+func (e *edge) computeCost() time.Duration {
+	laneCount := e.peer.sourceCount
+	if !e.isSource() {
+		laneCount++
+	}
+	return e.peer.cost + e.peer.RoundTrip*time.Duration(laneCount)/4
+}
+
+// computeRepairTime returns when a repair may start over an edge that is ahead.
+func (t *Trees) computeRepairTime(source *edge) time.Duration {
+	delay := time.Duration(float64(repairDelay) * (1 + duplicateBackoff*t.duplicateShare))
+	repairAt := source.awaitedSince
+	if parent := source.lane.parent; parent != nil && parent.peer.IsUsable() {
+		repairAt += delay
+	}
+	if !source.hasSlot || t.mesh.Now() < source.peer.suspectUntil {
+		repairAt += delay
+	}
+	if source.requiresSkip() {
+		repairAt += skipDelay
+	}
+	return max(repairAt, source.endedAt+retryDelay)
+}
+
+// repairLane subscribes at the best peer that has an overdue batch. A lane without a source does not wait for one.
+func (t *Trees) repairLane(followed *lane) {
+	if followed.isOwn {
+		return
+	}
+	now, repairAt := t.mesh.Now(), mesh.Never
+	isEligible := func(e *edge) bool { return !e.isSource() && e.isAhead() && e.peer.IsUsable() }
+	for _, other := range followed.edges {
+		if isEligible(other) {
+			repairAt = min(repairAt, t.computeRepairTime(other))
+		}
+	}
+	if candidate := followed.candidate; candidate != nil && candidate.isRepair {
+		repairAt = max(repairAt, candidate.activeAt+candidate.peer.getAnswerTimeout())
+	}
+	switch {
+	case repairAt <= now:
+		if candidate := followed.candidate; candidate != nil {
+			if candidate.isAnswerOwed {
+				t.Counters.TimeoutCount++
+				candidate.peer.suspectUntil = now + suspicionPeriod
+			}
+			t.cancelSubscription(candidate, 0)
+		}
+		t.subscribeAt(t.selectSource(followed, func(e *edge) bool {
+			return isEligible(e) && !e.hasEndedWithin(retryDelay, now) && (!e.requiresSkip() || t.computeRepairTime(e) <= now)
+		}), true)
+	case repairAt != mesh.Never:
+		followed.repairTimer.FireWithin(repairAt - now)
+	case followed.parent == nil && followed.candidate == nil:
+		// A peer that gets batches before this node does not get them from it.
+		if source := t.selectSource(followed, func(e *edge) bool {
+			return e.peer.IsUsable() && e.hasSlot && !e.hasEndedWithin(trialRetryDelay, now) && !e.requiresSkip() &&
+				e.getLead()+e.peer.RoundTrip/2 >= 0
+		}); source != nil {
+			t.subscribeAt(source, false)
+		}
+	}
+}
+
+// selectSource returns the eligible edge with the least expected delay, or nil.
+func (t *Trees) selectSource(followed *lane, isEligible func(*edge) bool) (best *edge) {
+	now, leastDelay := t.mesh.Now(), mesh.Never
+	for _, other := range followed.edges {
+		if !isEligible(other) {
+			continue
+		}
+		// A peer can claim any lead, so only a proven one gains by it.
+		delay := other.computeCost() - other.getLead()
+		if now >= other.peer.provenUntil {
+			delay = max(delay, other.computeCost()) + minTrialGain
+		}
+		if !other.hasSlot {
+			delay += maxLead
+		}
+		if now < other.peer.suspectUntil {
+			delay += 2 * maxLead
+		}
+		if other.hasEndedWithin(trialRetryDelay, now) {
+			// The peer that failed last comes last, so that a few peers cannot take all attempts.
+			delay += (other.endedAt + trialRetryDelay - now) / 10
+		}
+		if other.requiresSkip() {
+			delay += RetentionPeriod
+		}
+		if delay < leastDelay {
+			best, leastDelay = other, delay
+		}
+	}
+	return best
+}
+
+// startTrials subscribes over the edges that promise the most gain against their lanes' parents.
+func (t *Trees) startTrials() {
+	now := t.mesh.Now()
+	for range maxTrialCount {
+		var best *edge
+		bestGain := time.Duration(float64(minTrialGain) * (1 + duplicateBackoff*t.duplicateShare))
+		for _, followed := range t.lanes {
+			if followed.parent == nil || followed.candidate != nil {
+				continue
+			}
+			parentCost := followed.parent.computeCost()
+			for _, other := range followed.edges {
+				gain := other.getLead() + parentCost - other.computeCost()
+				if gain > bestGain && other != followed.parent && other.hasSlot && !other.isChild && !other.requiresSkip() &&
+					other.getLead() > 0 && other.peer.IsUsable() && now >= other.peer.suspectUntil &&
+					!other.hasEndedWithin(trialRetryDelay, now) {
+					best, bestGain = other, gain
+				}
+			}
+		}
+		if best == nil {
+			return
+		}
+		t.subscribeAt(best, false)
+	}
+}
+
+// subscribeAt makes source the candidate of a lane that has none.
+func (t *Trees) subscribeAt(source *edge, isRepair bool) {
+	followed, now := source.lane, t.mesh.Now()
+	var maxAge time.Duration
+	if followed.last == nil {
+		maxAge = now - followed.followedAt + JoinPeriod
+	} else if source.requiresSkip() {
+		maxAge = JoinPeriod
+	}
+	followed.candidate = source
+	source.peer.sourceCount++
+	source.subscription = subscription{
+		subscribedTip: followed.getTip(), subscribedAt: now, activeAt: now,
+		isRepair: isRepair, isAnswerOwed: isRepair, maySkip: maxAge != 0,
+	}
+	request := binary.BigEndian.AppendUint64([]byte{kindSubscription, followed.alias}, followed.getTip())
+	t.sendMessage(source.peer.Peer, 0, appendDuration(append(request, encodeBool(isRepair)), maxAge))
+	if isRepair {
+		t.Counters.RepairCount++
+		followed.repairTimer.FireWithin(source.peer.getAnswerTimeout())
+	} else {
+		t.Counters.TrialCount++
+	}
+}
+
+// cancelSubscription does nothing unless source is a parent or a candidate. It tells even a peer that has ended the
+// subscription itself, since that end can refer to an earlier request.
+func (t *Trees) cancelSubscription(source *edge, maxDelay time.Duration) {
+	followed := source.lane
+	switch source {
+	case followed.parent:
+		followed.parent = nil
+	case followed.candidate:
+		followed.candidate = nil
+	default:
+		return
+	}
+	source.peer.sourceCount--
+	source.endedAt, source.maySkip = t.mesh.Now(), false
+	t.sendMessage(source.peer.Peer, maxDelay, []byte{kindCancellation, followed.alias})
+	followed.repairTimer.FireWithin(0)
+}
+
+func (t *Trees) handleRefusal(source *edge) {
+	source.isAnswerOwed = false
+	if source.isSource() {
+		t.Counters.RefusalCount++
+		source.hasSlot = false
+		t.cancelSubscription(source, lazyDelay)
+	}
+}
+
+// recordDelivery follows each new batch, and decides between the parent and the candidate.
+func (t *Trees) recordDelivery(source *edge) {
+	followed, now := source.lane, t.mesh.Now()
+	source.peer.provenUntil = now + provenPeriod
+	parent, candidate := followed.parent, followed.candidate
+	if candidate == nil {
+		return
+	}
+	candidate.maySkip = false
+	isDecisive := now >= candidate.subscribedAt+candidate.peer.RoundTrip+raceMargin
+	switch {
+	case source == candidate && (parent == nil || isDecisive):
+		if parent != nil {
+			t.Counters.SwitchCount++
+			t.cancelSubscription(parent, 0)
+		}
+		followed.parent, followed.candidate = candidate, nil
+		// The leads were measured against the former parent.
+		gain := max(0, candidate.getLead())
+		for _, other := range followed.edges {
+			other.leads = [2]time.Duration{other.leads[0] - gain, other.leads[1] - gain}
+		}
+	case source == parent && isDecisive:
+		t.cancelSubscription(candidate, 0)
+	}
+}
+
+func (t *Trees) measureDuplicates() {
+	duplicateBytes := float64(t.Counters.DuplicateBytes - t.measuredCounters.DuplicateBytes)
+	batchBytes := float64(t.Counters.BatchBytes - t.measuredCounters.BatchBytes)
+	t.duplicateShare += (duplicateBytes/max(1, duplicateBytes+batchBytes) - t.duplicateShare) / 4
+	t.measuredCounters = t.Counters
+}
+
+func (t *Trees) disconnectWithholders() {
+	for _, followed := range t.lanes {
+		for _, other := range followed.edges {
+			// A silent peer can be cut off, and must not be refused when it returns.
+			if !other.peer.IsUsable() {
+				other.isAnswerOwed = false
+			}
+			if other.isAnswerOwed && t.mesh.Now()-other.subscribedAt > withholdingTimeout {
+				t.mesh.Disconnect(other.peer.Peer, fmt.Errorf("lane %v: no batch after %d within %v, although announced",
+					followed.Lane, other.subscribedTip, withholdingTimeout))
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package tree
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+// A status section is the sender's cost (a duration), and then for each lane: its alias (1 byte), hasSlot (1 byte), the
+// time since the tip arrived (a duration), the number of retained batches (2 bytes) and the tip (a uvarint).
+const (
+	statusHeaderBytes = 2
+	offerFixedBytes   = 6
+	// maxLead bounds the absolute value of a lead.
+	maxLead = time.Second
+)
+
+// offer is what a peer's statuses have told of one lane.
+type offer struct {
+	// The peer retains the batches after expiredTip, up to tip.
+	expiredTip, tip uint64
+	hasSlot         bool
+	// awaitedTip is the first tip that the peer has reported and this node lacks, or zero. That report arrived at
+	// awaitedSince, and said that the peer had held the batch for awaitedAge.
+	awaitedTip               uint64
+	awaitedSince, awaitedAge time.Duration
+	// leads are the last two samples of how much earlier a batch would have arrived from the peer than it did. A status
+	// and a batch take the same time over the link, so a sample needs neither a common clock nor the round trip.
+	leads [2]time.Duration
+}
+
+// getLead returns the lower sample, since one retransmission above this node gives every peer a lead.
+func (o *offer) getLead() time.Duration { return min(o.leads[0], o.leads[1]) }
+
+func (o *offer) addLead(lead time.Duration) {
+	o.leads = [2]time.Duration{min(maxLead, max(-maxLead, lead)), o.leads[0]}
+}
+
+// isAhead reports whether the peer claims to retain a batch after this node's tip.
+func (e *edge) isAhead() bool { return e.tip > max(e.lane.getTip(), e.expiredTip) }
+
+func (t *Trees) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
+	buffer = appendDuration(buffer, t.computeCost())
+	for _, followed := range t.lanes {
+		buffer = append(buffer, followed.alias, encodeBool(to.IsGuarded || t.hasSlot(followed)))
+		buffer = appendDuration(buffer, t.mesh.Now()-followed.advancedAt)
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(len(followed.records), math.MaxUint16)))
+		buffer = binary.AppendUvarint(buffer, followed.getTip())
+	}
+	return buffer
+}
+
+func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
+	if len(section) < statusHeaderBytes {
+		return fmt.Errorf("tree status has %d bytes, expected at least %d", len(section), statusHeaderBytes)
+	}
+	sender := t.neighbors[from.Index]
+	sender.cost = decodeDuration(section)
+	for offers := section[statusHeaderBytes:]; len(offers) > 0; {
+		tip, tipBytes := binary.Uvarint(offers[min(offerFixedBytes, len(offers)):])
+		if tipBytes <= 0 {
+			return fmt.Errorf("tree status of %d bytes has an invalid tip", len(section))
+		}
+		source, err := sender.getEdge(offers[0])
+		if err != nil {
+			return err
+		}
+		hasAdvanced := tip > source.tip
+		source.hasSlot, source.tip = offers[1] != 0, tip
+		source.expiredTip = tip - min(tip, uint64(binary.BigEndian.Uint16(offers[4:])))
+		if source.lane != nil {
+			t.compareTips(source, decodeDuration(offers[2:]), hasAdvanced)
+		}
+		offers = offers[offerFixedBytes+tipBytes:]
+	}
+	return nil
+}
+
+func (t *Trees) compareTips(source *edge, tipAge time.Duration, hasAdvanced bool) {
+	followed, now := source.lane, t.mesh.Now()
+	if source.isAhead() {
+		if source.awaitedTip == 0 {
+			source.awaitedTip, source.awaitedSince, source.awaitedAge = source.tip, now, tipAge
+		}
+		followed.repairTimer.FireWithin(t.computeRepairTime(source) - now)
+	} else if held := followed.findRecord(source.tip); held != nil && hasAdvanced {
+		source.addLead(held.storedAt - (now - tipAge))
+	}
+	if tip := min(source.tip, followed.getTip()); tip > followed.remoteTip && t.isRemote(source.peer) {
+		followed.remoteTip = tip
+		t.listener.HandleRemoteTip(followed.Lane)
+	}
+}
+
+// isRemote reports whether the batches that holder has count for GetRemoteTip.
+func (t *Trees) isRemote(holder *neighbor) bool {
+	if holder.IsInOtherSite() {
+		return true
+	}
+	for _, peer := range t.mesh.GetPeers() {
+		if peer.IsInOtherSite() {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Trees) GetRemoteTip(id batch.LaneID) uint64 {
+	if followed := t.lanesByID[id]; followed != nil {
+		return followed.remoteTip
+	}
+	return 0
+}
