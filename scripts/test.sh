@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 core_count=$(nproc)
 go test -timeout 30m -p "$((2 + core_count / 6))" ./client/... ./internal/...
 # These packages occupy every core, so no network runs beside them.
-compute_packages='mutation|spec|install'
+compute_packages='mutation|spec|install|virtual'
 go list ./test/... | sed -En "/\/($compute_packages)$/p" | xargs -r go test -timeout 30m
 # These start networks of real processes, so few run at once.
 go list ./test/... | grep -vE "/(scenario|$compute_packages)$" |

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 // Assembly collects the chunks of one coding of a block.
@@ -40,6 +41,18 @@ func (a *Assembly) IsSignedFor(round int32) bool {
 func (a *Assembly) countMissing() int { return max(0, a.CountDataChunks()-len(a.chunks)) }
 
 func (a *Assembly) addChunk(chunk Chunk) {
+	added := Chunk{Index: chunk.Index, Proof: bytes.Clone(chunk.Proof)}
+	if virtual.IsEnabled {
+		added.Data = virtual.CloneReadOnly(chunk.Data)
+	} else {
+		added.Data = a.copyData(chunk)
+	}
+	a.chunks = append(a.chunks, added)
+	a.held.Set(chunk.Index)
+}
+
+// copyData returns a copy of chunk.Data. That of a data chunk is a slice of a.buffer.
+func (a *Assembly) copyData(chunk Chunk) []byte {
 	if a.buffer == nil {
 		a.buffer = make([]byte, a.CountDataChunks()*a.getChunkBytes())
 	}
@@ -47,12 +60,17 @@ func (a *Assembly) addChunk(chunk Chunk) {
 	if chunk.Index < a.CountDataChunks() {
 		data = a.buffer[chunk.Index*a.getChunkBytes():][:0:a.getChunkBytes()]
 	}
-	a.chunks = append(a.chunks, Chunk{chunk.Index, append(data, chunk.Data...), bytes.Clone(chunk.Proof)})
-	a.held.Set(chunk.Index)
+	return append(data, chunk.Data...)
 }
 
 // Decode needs no lock, since an assembly with enough chunks accepts no more.
-func (a *Assembly) Decode() []byte { return a.decode(a.buffer, a.chunks) }
+func (a *Assembly) Decode() []byte {
+	virtual.Charge(virtual.CodedKilobyte, a.BlockBytes>>10)
+	if virtual.IsEnabled {
+		return a.decodeShared()
+	}
+	return a.decode(a.buffer, a.chunks)
+}
 
 // ListChunks returns up to count chunks outside excluded. Different offsets give different ones.
 func (a *Assembly) ListChunks(excluded chain.Bitmap, offset, count int) (chunks []Chunk) {

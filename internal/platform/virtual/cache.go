@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"unique"
+	"unsafe"
 )
 
 const (
@@ -105,9 +107,12 @@ type cacheEntry[Value any] struct {
 	getValue func() (Value, error)
 }
 
-// Get returns the result of compute, which depends only on inputs and must not call Charge. The result must not be
-// modified.
+// Get returns the result of compute, which depends only on inputs. The result must not be modified. Charges within
+// compute are ignored, so the caller charges for the work.
 func (c *Cache[Value]) Get(compute func() (Value, error), inputs ...[]byte) (Value, error) {
+	state := getGoroutineState()
+	defer func(process *Process) { state.process = process }(state.process)
+	state.process = nil
 	return c.findOrAddEntry(computeFingerprint(inputs), compute).getValue()
 }
 
@@ -122,4 +127,11 @@ func (c *Cache[Value]) findOrAddEntry(input fingerprint, compute func() (Value, 
 	added := cacheEntry[Value]{input, sync.OnceValues(compute)}
 	c.entries = append(c.entries[max(0, len(c.entries)+1-maxCachedResultCount):], added)
 	return added
+}
+
+// CloneReadOnly returns a copy of data that other processes may share. It must not be modified.
+func CloneReadOnly(data []byte) []byte {
+	// unique.Make copies a string that it stores.
+	shared := unique.Make(unsafe.String(unsafe.SliceData(data), len(data))).Value()
+	return unsafe.Slice(unsafe.StringData(shared), len(shared))
 }

@@ -3,6 +3,7 @@
 package virtual
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"runtime"
@@ -45,3 +46,6 @@ func (*BatchVerdicts) Publish([]bool, bool) {}
 
 // ChargeTransfer does nothing in a production build.
 func ChargeTransfer(_, _, _ int) {}
+
+// CloneReadOnly is bytes.Clone.
+func CloneReadOnly(data []byte) []byte { return bytes.Clone(data) }

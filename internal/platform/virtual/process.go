@@ -117,7 +117,12 @@ func (p *Process) execute(state *goroutineState, duration time.Duration) {
 	for {
 		now, length := p.reserveCore(state, duration)
 		duration -= length
-		time.Sleep((state.sliceEnd - now).Truncate(quantum))
+		if wait := (state.sliceEnd - now).Truncate(quantum); wait > 0 {
+			time.Sleep(wait)
+			p.mutex.Lock()
+			p.waitWhilePaused()
+			p.mutex.Unlock()
+		}
 		if duration == 0 {
 			return
 		}
@@ -130,9 +135,7 @@ func (p *Process) execute(state *goroutineState, duration time.Duration) {
 func (p *Process) reserveCore(state *goroutineState, duration time.Duration) (now, length time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.isPaused {
-		p.resumed.Wait()
-	}
+	p.waitWhilePaused()
 	now = time.Duration(time.Now().UnixNano())
 	idleTime := &p.idleTimes[slices.Index(p.idleTimes, slices.Min(p.idleTimes))]
 	start, runLength := state.sliceEnd, state.sliceLength
@@ -147,4 +150,11 @@ func (p *Process) reserveCore(state *goroutineState, duration time.Duration) (no
 	p.usedTime += length
 	state.sliceEnd, state.sliceLength = start+length, runLength+length
 	return now, length
+}
+
+// waitWhilePaused requires the mutex.
+func (p *Process) waitWhilePaused() {
+	for p.isPaused {
+		p.resumed.Wait()
+	}
 }

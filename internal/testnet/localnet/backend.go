@@ -22,7 +22,9 @@ type Backend interface {
 	// openLinks returns the network as a process sees it.
 	openLinks(*Network, *layout.Process) (closableNetwork, error)
 	// handleReady is called when WaitUntilReady succeeds.
-	handleReady()
+	handleReady(*Network)
+	// exposeFiles lets the supervisor copy the home of a paused or stopped member, and replace that of a stopped one.
+	exposeFiles(*Member) error
 }
 
 type closableNetwork interface {
@@ -43,7 +45,8 @@ func (processBackend) reserveSubnet(network *Network) (*link.Subnet, error) {
 
 func (processBackend) prepareLinks(*Network) error                              { return nil }
 func (processBackend) newStarter(*Network, child.Parameters) supervisor.Starter { return nil }
-func (processBackend) handleReady()                                             {}
+func (processBackend) exposeFiles(*Member) error                                { return nil }
+func (processBackend) handleReady(*Network)                                     {}
 
 func (processBackend) getClientNetwork() platform.Network { return platform.NewProduction().Network }
 

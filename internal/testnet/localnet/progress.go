@@ -82,7 +82,7 @@ func (n *Network) WaitUntilReady(ctx context.Context) error {
 			return fmt.Errorf("start signer cluster %s: %w", cluster.Name, err)
 		}
 	}
-	n.options.Backend.handleReady()
+	n.options.Backend.handleReady(n)
 	return nil
 }
 

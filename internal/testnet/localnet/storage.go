@@ -36,6 +36,9 @@ func (n *Network) saveSnapshots(members []*Member, id string) error {
 		}
 		member.Supervised.Pause()
 		defer member.Supervised.Resume()
+		if err := n.options.Backend.exposeFiles(member); err != nil {
+			return err
+		}
 		return n.getSnapshot(id, member.Process).Save(member.Home)
 	})
 }
@@ -49,7 +52,7 @@ func (n *Network) restoreSnapshots(members []*Member, id string, silent bool) er
 			subdirectory = dataDirectory
 		}
 		if snapshot.Exists() {
-			return snapshot.Restore(member.Home, subdirectory, silent)
+			return errors.Join(n.options.Backend.exposeFiles(member), snapshot.Restore(member.Home, subdirectory, silent))
 		} else if member.IsClone() {
 			return nil
 		}

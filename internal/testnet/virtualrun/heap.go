@@ -5,6 +5,7 @@ package virtualrun
 import (
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"golang.org/x/sys/unix"
 
@@ -12,10 +13,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
-// The default memory limit is 11.1 GiB for 260 nodes, and 26.7 GiB for 1,060.
+// The default memory limit is 10.6 GiB for 260 nodes, and 24.6 GiB for 1,060.
 const (
 	baseMemoryBytes    = 6 * gibibyte
-	memoryBytesPerNode = 20 << 20
+	memoryBytesPerNode = 18 << 20
 )
 
 // configureHeap sets a soft memory limit unless GOMEMLIMIT does, and requests huge pages for the heap.
@@ -31,10 +32,39 @@ func configureHeap(definition *scenario.Scenario) error {
 	if err := unix.Sysinfo(&system); err != nil {
 		return err
 	}
-	// A heap of many GiB would miss the TLB on most accesses. The allocation touches no page, and the advice stays on
-	// its addresses, which the runtime reuses. A kernel without huge pages refuses the advice, and the run is slower.
-	byteCount := min(debug.SetMemoryLimit(-1), int64(system.Totalram)*int64(system.Unit)/2)
-	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+	requestHugePages(min(debug.SetMemoryLimit(-1), int64(system.Totalram)*int64(system.Unit)/2))
 	debug.FreeOSMemory()
 	return nil
+}
+
+// requestHugePages grows the heap by byteCount bytes of garbage. The advice stays on those addresses, which the
+// runtime reuses. Without it, a heap of many GiB misses the TLB on most accesses.
+func requestHugePages(byteCount int64) {
+	// The runtime touches only a block that overlaps used addresses, to zero it.
+	const blockBytes = 256 << 20
+	blocks := make([][]byte, byteCount/blockBytes)
+	for index := range blocks {
+		blocks[index] = make([]byte, blockBytes)
+		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE) // If the kernel has no huge pages, the run is only slower.
+	}
+}
+
+// minHeapGrowthPercent keeps the collector from running continuously when the live heap nears the memory limit.
+const minHeapGrowthPercent = 25
+
+// raiseMemoryLimit leaves room for minHeapGrowthPercent.
+func raiseMemoryLimit() {
+	required := (readMetric(liveHeapMetric) + readMetric("/memory/classes/heap/stacks:bytes")) *
+		(100 + minHeapGrowthPercent) / 100
+	if required > readMetric("/gc/gomemlimit:bytes") {
+		debug.SetMemoryLimit(required)
+	}
+}
+
+const liveHeapMetric = "/gc/heap/live:bytes"
+
+func readMetric(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"runtime/pprof"
 	"time"
 
@@ -29,11 +28,9 @@ func readHostUsage() hostUsage {
 	// Both calls fail only for invalid arguments.
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now)
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
 	return hostUsage{
 		wallTime: time.Duration(now.Nano()), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
-		liveBytes: int64(samples[0].Value.Uint64()), peakBytes: usage.Maxrss << 10,
+		liveBytes: readMetric(liveHeapMetric), peakBytes: usage.Maxrss << 10,
 	}
 }
 

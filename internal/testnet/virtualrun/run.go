@@ -18,8 +18,8 @@ import (
 
 // Both intervals are in virtual time.
 const (
-	interruptPollInterval = 100 * time.Millisecond
-	usageInterval         = 5 * time.Second
+	pollInterval  = 100 * time.Millisecond
+	usageInterval = 5 * time.Second
 )
 
 // Options configure a run. Progress must be set.
@@ -53,16 +53,17 @@ func Run(parent context.Context, options Options) (report *checker.Report, err e
 		defer cancel()
 		go func() {
 			defer cancel()
-			for !isInterrupted.Load() && platform.Sleep(ctx, interruptPollInterval) {
+			for !isInterrupted.Load() && platform.Sleep(ctx, pollInterval) {
+				raiseMemoryLimit()
 			}
 		}()
 		go func() {
-			var nodes map[string]virtual.Usage
+			var processes usageByProcess
 			for host := readHostUsage(); platform.Sleep(ctx, usageInterval); {
-				previousHost, previousNodes := host, nodes
-				host, nodes = readHostUsage(), backend.GetNodeUsage()
+				previousHost, previousProcesses := host, processes
+				host, processes = readHostUsage(), backend.GetUsage()
 				printHostUsage(options.Progress, previousHost, host)
-				printNodeUsage(options.Progress, previousNodes, nodes)
+				printProcessUsage(options.Progress, previousProcesses, processes)
 				profiles.captureLargestHeap(host.liveBytes)
 			}
 		}()

@@ -12,22 +12,38 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 )
 
 // listedWorkCount is the number of units of work that a line names, the most expensive first.
 const listedWorkCount = 4
 
-// printNodeUsage describes the nodes with the median and the highest CPU time in the last usageInterval.
-func printNodeUsage(output io.Writer, previous, current map[string]virtual.Usage) {
-	names := slices.SortedFunc(maps.Keys(current), func(a, b string) int {
-		return cmp.Compare(current[a].CPU-previous[a].CPU, current[b].CPU-previous[b].CPU)
-	})
-	if len(names) == 0 {
-		return
+type usageByProcess = map[*layout.Process]virtual.Usage
+
+// printProcessUsage describes the nodes with the median and the highest CPU time in the last usageInterval, and the
+// operator's signer with the highest.
+func printProcessUsage(output io.Writer, previous, current usageByProcess) {
+	var nodes, signers []*layout.Process
+	for _, process := range slices.SortedFunc(maps.Keys(current), func(a, b *layout.Process) int {
+		return cmp.Or(cmp.Compare(current[a].CPU-previous[a].CPU, current[b].CPU-previous[b].CPU),
+			cmp.Compare(current[a].SentBytes-previous[a].SentBytes, current[b].SentBytes-previous[b].SentBytes))
+	}) {
+		if process.IsNode() {
+			nodes = append(nodes, process)
+		} else if process.Role == layout.RoleOperatorSigner {
+			signers = append(signers, process)
+		}
 	}
-	median, busiest := names[len(names)/2], names[len(names)-1]
-	printLine(output, "median %s: %s", median, formatUsage(previous[median], current[median]))
-	printLine(output, "busiest %s: %s", busiest, formatUsage(previous[busiest], current[busiest]))
+	printProcess := func(rank string, process *layout.Process) {
+		printLine(output, "%s %s: %s", rank, process.Name, formatUsage(previous[process], current[process]))
+	}
+	if len(nodes) > 0 {
+		printProcess("median", nodes[len(nodes)/2])
+		printProcess("busiest", nodes[len(nodes)-1])
+	}
+	if len(signers) > 0 {
+		printProcess("busiest", signers[len(signers)-1])
+	}
 }
 
 func formatUsage(previous, current virtual.Usage) string {
