@@ -36,6 +36,8 @@ const (
 	Handshake
 	// MeshEvent is one event or flush of a mesh, with the work of its protocols that has no unit above.
 	MeshEvent
+	// LaneEntry is the decoding and ordering of one stream entry, without its hash.
+	LaneEntry
 	// WorkKindCount is the number of units above.
 	WorkKindCount
 )

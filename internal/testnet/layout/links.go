@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -45,4 +46,30 @@ func (l *Layout) GetLinkRate(process *Process) scenario.MegabitsPerSecond {
 	default:
 		return 0
 	}
+}
+
+// NewLinkRule returns the rule of a cut or delay event.
+func (l *Layout) NewLinkRule(event scenario.Event) (conditions.LinkRule, error) {
+	sideA, errA := l.Select(event.A)
+	sideB, errB := l.Select(event.B)
+	if err := errors.Join(errA, errB); err != nil {
+		return conditions.LinkRule{}, err
+	}
+	rule := conditions.LinkRule{
+		A: listIndexes(sideA), B: listIndexes(sideB), Cut: event.Do == scenario.Cut, OneWay: event.OneWay,
+	}
+	if event.Do == scenario.Delay {
+		if rule.ExtraDelay = event.ExtraRoundTrip.Duration(); !event.OneWay {
+			rule.ExtraDelay /= 2
+		}
+	}
+	return rule, nil
+}
+
+func listIndexes(processes []*Process) []int {
+	indexes := make([]int, len(processes))
+	for position, process := range processes {
+		indexes[position] = process.Index
+	}
+	return indexes
 }

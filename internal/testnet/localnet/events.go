@@ -3,16 +3,13 @@ package localnet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/disk"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
-	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
@@ -141,18 +138,9 @@ func deleteFirst[Value comparable](values []Value, value Value) []Value {
 }
 
 func (n *Network) addLinkRule(event scenario.Event) (endFunc, error) {
-	sideA, errA := n.Manifest.Select(event.A)
-	sideB, errB := n.Manifest.Select(event.B)
-	if err := errors.Join(errA, errB); err != nil {
+	rule, err := n.Manifest.NewLinkRule(event)
+	if err != nil {
 		return nil, err
-	}
-	rule := conditions.LinkRule{
-		A: listIndexes(sideA), B: listIndexes(sideB), Cut: event.Do == scenario.Cut, OneWay: event.OneWay,
-	}
-	if event.Do == scenario.Delay {
-		if rule.ExtraDelay = event.ExtraRoundTrip.Duration(); !event.OneWay {
-			rule.ExtraDelay /= 2
-		}
 	}
 	remove, err := n.Table.AddLinkRule(rule)
 	if err != nil {
@@ -162,14 +150,6 @@ func (n *Network) addLinkRule(event scenario.Event) (endFunc, error) {
 		remove()
 		return nil
 	}, nil
-}
-
-func listIndexes(processes []*layout.Process) []int {
-	indexes := make([]int, len(processes))
-	for position, process := range processes {
-		indexes[position] = process.Index
-	}
-	return indexes
 }
 
 // RecordEvent adds event to the history and reports it to Options.OnEvent. Its time defaults to now.
