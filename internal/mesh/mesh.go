@@ -14,6 +14,8 @@ type Mesh struct {
 	Self Self
 	// Random is the only source of randomness of the protocols.
 	Random *rand.Rand
+	// IsWithheld is nil, except at a misbehaving node of a test network. Send gives it the first part of each message.
+	IsWithheld func(protocol ProtocolID, header []byte) bool
 
 	driver    Driver
 	now       time.Duration

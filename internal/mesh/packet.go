@@ -23,7 +23,7 @@ var errTruncated = errors.New("truncated mesh packet")
 // Send copies the concatenation of parts into the next packet for a peer, which leaves within maxDelay. A longer
 // delay lets more messages share a packet. With a delay of zero, it leaves after the current events.
 func (m *Mesh) Send(to *Peer, protocol ProtocolID, maxDelay time.Duration, parts ...[]byte) {
-	if to.isClosed {
+	if to.isClosed || m.IsWithheld != nil && m.IsWithheld(protocol, parts[0]) {
 		return
 	}
 	to.unacknowledgedBytes += to.queueFrame(protocol, parts...)
