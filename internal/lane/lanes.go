@@ -1,0 +1,161 @@
+package lane
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
+
+// tickInterval is the time between two updates of the rates and the ownership.
+const tickInterval = 500 * time.Millisecond
+
+// Lanes is one node's state. It implements Service and batch.Listener.
+type Lanes struct {
+	table     *laneTable
+	owner     *owner
+	origin    *origin
+	pool      Pool
+	tickTimer *mesh.Timer
+}
+
+// New returns a node's lanes, with a new incarnation of its stream.
+func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Transport) *Lanes {
+	table := &laneTable{mesh: node, capacity: capacity{laneCount: 1}, ignoredUntil: map[batch.LaneID]time.Duration{}}
+	l := &Lanes{table: table, pool: pool}
+	l.owner = &owner{
+		laneTable: table, pool: pool, deliverBatch: l.deliverBatch, queues: laneQueues{capacity: &table.capacity},
+	}
+	l.origin = &origin{
+		outbox: outbox{laneTable: table, owner: l.owner, byID: map[stream.ID]*outgoingEntry{}},
+		pool:   pool, stream: stream.NewOrigin(node.Random.Uint64()), prices: map[stream.Sequence]Price{},
+		auditBlockCount: minAuditBlockCount,
+	}
+	l.owner.timer, l.origin.timer = node.NewTimer(l.owner.flushQueues), node.NewTimer(l.origin.flushEntries)
+	l.tickTimer = node.NewTimer(l.handleTick)
+	table.transport = newTransport(l)
+	return l
+}
+
+func (l *Lanes) handleTick() {
+	l.table.expireLanes()
+	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh))
+	l.owner.updateOwnership()
+	laneCount := l.table.countOpenLanes(math.Inf(1))
+	if l.owner.hasOpenLane() {
+		laneCount++
+	}
+	l.table.capacity.laneCount = max(laneCount, 1)
+	l.tickTimer.Reset(tickInterval)
+}
+
+// Status is a node's view of the lanes.
+type Status struct {
+	OpenCount, ActiveCount int
+	IsOwner                bool
+	// IsCutOff is set while submissions get ErrCutOff. Clients that wait for acceptance should then be told so too.
+	IsCutOff bool
+	// RateLimit and ObservedRate are in bytes per second, for all lanes together.
+	RateLimit, ObservedRate float64
+}
+
+// GetStatus returns the node's current view.
+func (l *Lanes) GetStatus() Status {
+	l.origin.refreshAdmission()
+	status := Status{IsOwner: l.owner.hasOpenLane(), IsCutOff: l.origin.isCutOff}
+	if limits := &l.table.capacity; limits.hasCommit() {
+		status.OpenCount, status.ActiveCount = limits.laneCount, l.table.countActiveLanes()
+		status.RateLimit, status.ObservedRate = limits.rateLimit, limits.observedRate
+	}
+	return status
+}
+
+func (l *Lanes) SubmitTransaction(transaction []byte, price Price) (stream.Sequence, error) {
+	if err := l.origin.checkAdmission(len(transaction), price); err != nil {
+		return 0, err
+	}
+	return l.origin.appendTransaction(transaction, price), nil
+}
+
+func (l *Lanes) RestoreTransaction(transaction []byte, price Price) stream.Sequence {
+	l.origin.durableSequence = l.origin.appendTransaction(transaction, price)
+	return l.origin.durableSequence
+}
+
+func (l *Lanes) MarkDurable(last stream.Sequence) {
+	l.origin.durableSequence = max(l.origin.durableSequence, last)
+	l.origin.acceptTransactions()
+}
+
+func (l *Lanes) RemoveTransaction(sequence stream.Sequence) {
+	l.origin.stream.Remove(sequence)
+	delete(l.origin.prices, sequence)
+}
+
+func (l *Lanes) HandleCommit(commit Commit) {
+	if commit.CapacityBytes <= 0 || commit.BlockInterval <= 0 {
+		panic(fmt.Sprintf("commit is %+v, expected a positive capacity and interval", commit))
+	}
+	if !l.table.capacity.hasCommit() {
+		l.owner.occupiedAt = l.table.mesh.Now()
+		l.tickTimer.Reset(0)
+	}
+	l.table.capacity.applyCommit(commit, l.table.mesh.Now())
+	l.table.rankLanes()
+	l.origin.auditStream()
+}
+
+func (l *Lanes) HandleLane(descriptor batch.Descriptor) error {
+	return l.table.considerLane(descriptor)
+}
+
+func (l *Lanes) HandleLaneFault(lane batch.LaneID, _ error) { l.table.ignoreLane(lane, dropTimeout) }
+
+func (l *Lanes) HandleBatch(received *batch.Batch) error {
+	header, entries, err := decodeMessage[batchHeader](received.GetBody())
+	if err != nil {
+		return err
+	}
+	return l.deliverBatch(received.Reference, header, entries)
+}
+
+func (l *Lanes) deliverBatch(source batch.Reference, header batchHeader, entries []Entry) error {
+	if err := l.table.recordBatch(l.table.findView(source.Lane), header, entries); err != nil || len(entries) == 0 {
+		return err
+	}
+	l.pool.DeliverEntries(source, entries)
+	if l.origin.recordEchoes(source, entries) {
+		l.HandleRemoteTip(source.Lane)
+	}
+	return nil
+}
+
+func (l *Lanes) HandleRemoteTip(lane batch.LaneID) {
+	l.origin.completeEntries(lane)
+	l.origin.acceptTransactions()
+}
+
+// HandleSubmission ignores a malformed payload, since the last hop has not read it.
+func (l *Lanes) HandleSubmission(lane batch.LaneID, from *mesh.Peer, route batch.Route, payload []byte) {
+	isStaked := from.Power > 0
+	header, entries, err := decodeMessage[submissionHeader](payload)
+	if err != nil || len(payload) > maxEntriesBytes || len(entries) > 1 && sumBytes(entries) > targetSubmissionBytes {
+		return
+	}
+	isQueued := lane == l.owner.tip.Lane && l.owner.queueEntries(getStakeClass(isStaked), entries, header.Price, false)
+	if !isQueued || header.NeedsAcknowledgement {
+		l.table.transport.SendReply(lane, route, encodeMessage(replyHeader{header.Number, isQueued}, nil))
+	}
+}
+
+func (l *Lanes) HandleReply(lane batch.LaneID, payload []byte) {
+	peer := l.table.mesh.FindPeer(lane.Owner)
+	isFromOtherSite := peer != nil && peer.IsInOtherSite()
+	if reply, _, err := decodeMessage[replyHeader](payload); err == nil {
+		l.origin.applyReply(lane, reply, isFromOtherSite)
+		l.origin.acceptTransactions()
+	}
+}

@@ -1,0 +1,161 @@
+package lane
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
+
+const (
+	// submitPeriod is the least time between two flushes of an origin.
+	submitPeriod = 100 * time.Millisecond
+	// An origin refuses a transaction if those of its own that wait for a lane and pay as much or more would fill all
+	// lanes for maxBacklogDelay. It refuses any once maxBacklogBytes are in no complete entry.
+	maxBacklogDelay = 500 * time.Millisecond
+	maxBacklogBytes = 32 << 20
+	// An origin looks for lost entries after minAuditBlockCount blocks, and doubles that each time it finds some.
+	minAuditBlockCount = 8
+	maxAuditBlockCount = 128
+)
+
+// origin admits the transactions of the node's clients, seals them into entries, and accepts them.
+type origin struct {
+	outbox
+	pool   Pool
+	stream *stream.Origin
+	timer  *mesh.Timer
+	// prices has each pending transaction.
+	prices map[stream.Sequence]Price
+	// The transactions after sealedSequence have unsealedBytes.
+	sealedSequence, durableSequence, acceptedSequence stream.Sequence
+	unsealedBytes                                     int
+	// backlogPrice is the lowest that the backlog admitted at flushedAt.
+	flushedAt    time.Duration
+	backlogPrice Price
+	// lanePrice and isCutOff are cached until admissionExpiry.
+	lanePrice       Price
+	isCutOff        bool
+	admissionExpiry time.Duration
+	// auditSequence was the completeSequence at auditHeight, when auditCount transactions up to it were pending.
+	auditCount                   int
+	auditSequence                stream.Sequence
+	auditHeight, auditBlockCount int64
+}
+
+func (o *origin) refreshAdmission() {
+	if now := o.mesh.Now(); now >= o.admissionExpiry {
+		candidates := o.listCandidates()
+		if o.isCutOff, o.admissionExpiry = len(candidates) == 0, now+submitPeriod/2; !o.isCutOff {
+			o.lanePrice = computeLanePrice(candidates)
+		}
+	}
+}
+
+func (o *origin) checkAdmission(byteCount int, price Price) error {
+	o.refreshAdmission()
+	switch backlogBytes, minPrice := o.byteCount+o.unsealedBytes, max(o.lanePrice, o.backlogPrice); {
+	case byteCount > stream.MaxTransactionBytes:
+		return fmt.Errorf("transaction has %d bytes, limit is %d", byteCount, stream.MaxTransactionBytes)
+	case o.isCutOff:
+		return ErrCutOff
+	case backlogBytes+byteCount > maxBacklogBytes:
+		return fmt.Errorf("%w: they have %d bytes, limit is %d", ErrBacklogFull, backlogBytes, maxBacklogBytes)
+	case price < minPrice:
+		return &CongestionError{price, minPrice}
+	}
+	return nil
+}
+
+func (o *origin) appendTransaction(transaction []byte, price Price) stream.Sequence {
+	sequence := o.stream.Append(transaction)
+	o.prices[sequence] = price
+	o.unsealedBytes += len(transaction)
+	o.scheduleFlush()
+	return sequence
+}
+
+func (o *origin) scheduleFlush() { o.timer.FireWithin(o.flushedAt + submitPeriod - o.mesh.Now()) }
+
+// flushEntries repeats while an entry is incomplete.
+func (o *origin) flushEntries() {
+	var sequences []stream.Sequence
+	for sequence := o.sealedSequence + 1; sequence <= o.stream.GetLastSequence(); sequence++ {
+		if _, isPending := o.prices[sequence]; isPending {
+			sequences = append(sequences, sequence)
+		}
+	}
+	o.addSealedEntries(o.stream.Seal(o.capacity.commit.Height), sequences)
+	candidates := o.listCandidates()
+	if o.expireSubmissions(len(candidates) == 0) {
+		candidates = o.listCandidates()
+	}
+	var bids []bid
+	for _, entry := range o.submitEntries(candidates) {
+		bids = append(bids, bid{entry.price, len(entry.Encoded)})
+	}
+	o.backlogPrice = computeMinPrice(bids, int(o.capacity.rateLimit*maxBacklogDelay.Seconds()))
+	if o.flushedAt = o.mesh.Now(); len(o.entries) > 0 {
+		o.scheduleFlush()
+	} else {
+		o.completeSequence = o.sealedSequence // The last transactions may have been removed before they were sealed.
+	}
+	o.acceptTransactions()
+}
+
+// addSealedEntries takes entries whose transactions have the given sequences.
+func (o *origin) addSealedEntries(sealed []stream.Entry, sequences []stream.Sequence) {
+	var entries []Entry
+	for _, entry := range sealed {
+		encoded := entry.AppendEncoding(make([]byte, 0, entry.ComputeSize()))
+		outgoing := &outgoingEntry{Entry: Entry{entry, stream.ComputeID(encoded), encoded}, price: math.MaxUint64}
+		for _, sequence := range sequences[:len(entry.Transactions)] {
+			outgoing.price, outgoing.lastSequence = min(outgoing.price, o.prices[sequence]), sequence
+		}
+		o.addEntry(outgoing)
+		entries, sequences = append(entries, outgoing.Entry), sequences[len(entry.Transactions):]
+	}
+	chargeHashing(entries)
+	o.sealedSequence, o.unsealedBytes = o.stream.GetLastSequence(), 0
+}
+
+// acceptTransactions is the only place that lets clients be answered: once a transaction and all its predecessors are
+// on the origin's disk and at a node in another site.
+func (o *origin) acceptTransactions() {
+	if sequence := min(o.durableSequence, o.getReplicatedSequence()); sequence > o.acceptedSequence {
+		o.acceptedSequence = sequence
+		o.pool.AcceptTransactions(sequence)
+	}
+}
+
+// auditStream starts a new incarnation if most of the transactions that were complete and pending at the last audit are
+// still pending. A batch can be lost, as on the minority's side of a partition, and all later entries then wait for it.
+func (o *origin) auditStream() {
+	height := o.capacity.commit.Height
+	if height < o.auditHeight+o.auditBlockCount {
+		return
+	}
+	if 2*o.countAuditedTransactions() > o.auditCount {
+		o.removeEntries()
+		o.addSealedEntries(o.stream.Reseal(o.mesh.Random.Uint64(), height), slices.Sorted(maps.Keys(o.prices)))
+		o.auditBlockCount = min(2*o.auditBlockCount, maxAuditBlockCount)
+		o.scheduleFlush()
+	} else if o.auditCount > 0 {
+		o.auditBlockCount = minAuditBlockCount
+	}
+	o.auditHeight, o.auditSequence = height, o.completeSequence
+	o.auditCount = o.countAuditedTransactions()
+}
+
+func (o *origin) countAuditedTransactions() (pendingCount int) {
+	for sequence := range o.prices {
+		if sequence <= o.auditSequence {
+			pendingCount++
+		}
+	}
+	return pendingCount
+}

@@ -1,0 +1,138 @@
+package lane
+
+import (
+	"math"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// A candidate waits openingDelay for each doubling of its expected rank beyond targetLaneCount, so that better
+	// ones open first.
+	openingDelay = 4 * time.Second
+	// Each batch costs every node two packets and a signature. The active lanes therefore seal one batch per
+	// batchSpacing between them, and each at least one per maxSealPeriod.
+	batchSpacing  = 25 * time.Millisecond
+	maxSealPeriod = 200 * time.Millisecond
+	// maxEntriesBytes bounds the entries of a batch, and a submission.
+	maxEntriesBytes = batch.MaxBodyBytes - 1<<10
+)
+
+// owner opens, fills and closes the node's own lane.
+type owner struct {
+	*laneTable
+	pool Pool
+	// deliverBatch gets each sealed batch.
+	deliverBatch func(batch.Reference, batchHeader, []Entry) error
+	queues       laneQueues
+	timer        *mesh.Timer
+	// tip is the last batch, of which header, sealedAt and heartbeat are properties. It is zero without a lane.
+	tip                 batch.Reference
+	header              batchHeader
+	sealedAt, heartbeat time.Duration
+	// flushedAt is the start of the last check, and occupiedAt the last time at which no lane was vacant.
+	flushedAt, occupiedAt time.Duration
+	isClosing, isChecking bool
+}
+
+func (o *owner) hasLane() bool { return o.tip.Lane != batch.LaneID{} }
+
+func (o *owner) hasOpenLane() bool { return o.findView(o.tip.Lane) != nil && !o.isClosing }
+
+// updateOwnership keeps a lane open while fewer than targetLaneCount open ones have a lower ticket.
+func (o *owner) updateOwnership() {
+	self, now := o.mesh.Self, o.mesh.Now()
+	ticket := drawTicket(self.ID, self.Power, o.capacity.commit.Height)
+	if view := o.findView(o.tip.Lane); view != nil {
+		ticket = view.ticket // Other nodes know only the credential with which the lane has opened.
+	}
+	expectedRank := ticket * float64(self.TotalPower-self.Power)
+	switch {
+	case math.IsInf(ticket, 1) || o.countOpenLanes(ticket) >= targetLaneCount:
+		if o.occupiedAt = now; o.hasOpenLane() {
+			o.isClosing = true
+			o.scheduleFlush()
+		}
+	case o.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
+		o.occupiedAt = now // A cut-off node cannot tell which lanes are vacant.
+	case !o.hasLane() && float64(now-o.occupiedAt) >= float64(openingDelay)*math.Log2(expectedRank/targetLaneCount):
+		o.tip, o.isClosing = batch.Reference{Lane: batch.LaneID{Owner: self.ID, Epoch: o.mesh.Random.Uint64()}}, false
+		o.heartbeat = 0
+		o.followLane(batch.Descriptor{Lane: o.tip.Lane, Credential: self.Credential}, self.Power)
+		o.timer.Reset(0)
+	}
+}
+
+// queueEntries reports whether the entries will be sealed, provided that they are valid.
+func (o *owner) queueEntries(class stakeClass, entries []Entry, price Price, isChecked bool) bool {
+	o.capacity.refillCredit(o.mesh.Now())
+	if !o.hasOpenLane() || !o.queues.addEntries(class, entries, price, isChecked) {
+		return false
+	}
+	o.scheduleFlush()
+	return true
+}
+
+func (o *owner) scheduleFlush() {
+	period := min(time.Duration(o.countActiveLanes())*batchSpacing, maxSealPeriod)
+	o.timer.FireWithin(o.flushedAt + period - o.mesh.Now())
+}
+
+// flushQueues checks all new entries together, and then seals.
+func (o *owner) flushQueues() {
+	if o.isChecking {
+		return
+	}
+	o.flushedAt = o.mesh.Now()
+	var entries []Entry
+	for _, queue := range o.queues.classes {
+		for _, entry := range queue.unchecked {
+			entries = append(entries, entry.Entry)
+		}
+	}
+	if len(entries) == 0 {
+		o.sealBatch()
+		return
+	}
+	stakedCount := len(o.queues.classes[classStaked].unchecked)
+	o.isChecking = true
+	o.pool.CheckEntries(entries, func(verdicts []Verdict) {
+		o.isChecking = false
+		o.queues.classes[classStaked].applyVerdicts(verdicts[:stakedCount])
+		o.queues.classes[classUnstaked].applyVerdicts(verdicts[stakedCount:])
+		o.sealBatch()
+	})
+}
+
+// sealBatch publishes a batch if there are entries, the announcement has changed, or a heartbeat is due.
+func (o *owner) sealBatch() {
+	if o.findView(o.tip.Lane) == nil {
+		o.releaseLane() // Better lanes have displaced it. The origins submit its entries again.
+		return
+	}
+	now := o.mesh.Now()
+	o.capacity.refillCredit(now)
+	entries := o.queues.takeEntries(maxEntriesBytes)
+	header := batchHeader{o.capacity.commit.Height, o.isClosing, o.queues.computeStates()}
+	if o.header.Height = header.Height; len(entries) > 0 || header != o.header || now >= o.sealedAt+o.heartbeat {
+		sealed := batch.Seal(o.mesh, o.tip, encodeMessage(header, entries))
+		o.tip, o.header, o.sealedAt, o.heartbeat = sealed.Reference, header, now, computeHeartbeat(header, entries)
+		o.transport.PublishBatch(sealed)
+		if o.deliverBatch(o.tip, header, entries) != nil {
+			o.dropLane(o.tip.Lane) // So does every other node.
+		}
+	}
+	o.timer.Reset(o.sealedAt + o.heartbeat - now)
+	if !o.queues.isEmpty() {
+		o.scheduleFlush()
+	} else if o.isClosing {
+		o.releaseLane()
+	}
+}
+
+func (o *owner) releaseLane() {
+	o.tip, o.queues = batch.Reference{}, laneQueues{capacity: &o.capacity}
+	o.timer.Stop()
+}

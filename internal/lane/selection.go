@@ -1,0 +1,137 @@
+package lane
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// Origins fill the best ranked lanes, each to activeUtilization of its share and at most to maxActiveRate, which a
+	// distant connection with packet loss carries. The other lanes only seal heartbeats.
+	minActiveCount    = 4
+	activeUtilization = 0.7
+	maxActiveRate     = 80 << 10
+	// An origin takes the best of choiceCount random lanes. The best of all would be the same one for every origin.
+	choiceCount = 3
+	// spillDelay is the queue delay beyond which an origin draws among all lanes.
+	spillDelay = 100 * time.Millisecond
+	// queueWeight makes an origin leave a near lane before its queue is as long as the path to a distant one.
+	queueWeight = 3
+	// A lane gets no submission once its heartbeat is late by heartbeatMargin.
+	heartbeatMargin = 500 * time.Millisecond
+)
+
+// candidate is a lane to which an origin can submit.
+type candidate struct {
+	*laneView
+	queue     queueState
+	roundTrip time.Duration
+	// replicationDelay estimates how long it takes to learn of a copy in another site.
+	replicationDelay time.Duration
+}
+
+func (t *laneTable) countActiveLanes() int {
+	rate := min(activeUtilization*t.capacity.getLaneRate(), maxActiveRate)
+	return min(max(int(math.Ceil(t.capacity.observedRate/rate)), minActiveCount), t.capacity.laneCount)
+}
+
+func (t *laneTable) getOwnClass() stakeClass { return getStakeClass(t.mesh.Self.Power > 0) }
+
+// findReplicaRoundTrip returns that of the nearest usable peer in another site, or mesh.Never. If no peer is in
+// another site, any peer counts.
+func (t *laneTable) findReplicaRoundTrip() time.Duration {
+	roundTrip, hasOtherSite := mesh.Never, slices.ContainsFunc(t.mesh.GetPeers(), (*mesh.Peer).IsInOtherSite)
+	for _, peer := range t.mesh.GetPeers() {
+		if peer.IsUsable() && peer.IsInOtherSite() == hasOtherSite {
+			roundTrip = min(roundTrip, peer.RoundTrip)
+		}
+	}
+	return roundTrip
+}
+
+// isStandalone reports whether the node commits without any peer, and has none for a copy.
+func (t *laneTable) isStandalone() bool {
+	return isQuorum(t.mesh.Self.Power, t.mesh.Self.TotalPower) && t.findReplicaRoundTrip() == mesh.Never
+}
+
+// listCandidates returns the usable lanes by rank, and none if the node is cut off. Avoided lanes are omitted, unless
+// there is no other.
+func (t *laneTable) listCandidates() []candidate {
+	now, replicaRoundTrip := t.mesh.Now(), t.findReplicaRoundTrip()
+	if t.isStandalone() {
+		replicaRoundTrip = 0
+	} else if replicaRoundTrip == mesh.Never {
+		return nil
+	}
+	var preferred, avoided []candidate
+	for _, view := range t.views {
+		pathDelay, hasRoute := time.Duration(0), true
+		if view.Lane.Owner != t.mesh.Self.ID {
+			pathDelay, hasRoute = t.transport.GetPathDelay(view.Lane)
+		}
+		if !hasRoute || !t.isOpen(view) {
+			continue
+		}
+		next := candidate{view, view.header.Queues[t.getOwnClass()], 2 * pathDelay, 2 * pathDelay}
+		if next.roundTrip < replicaRoundTrip { // The owner is in this site, so only the batch makes a copy.
+			next.replicationDelay = replicaRoundTrip + min(replicaRoundTrip, maxSealPeriod)
+		}
+		if now < view.avoidedUntil || now > view.heardAt+view.heartbeat+heartbeatMargin {
+			avoided = append(avoided, next)
+		} else {
+			preferred = append(preferred, next)
+		}
+	}
+	if len(preferred) == 0 {
+		return avoided
+	}
+	return preferred
+}
+
+// estimateQueueDelay adds this node's own submissions to the announced delay, which lags behind a burst.
+func (t *laneTable) estimateQueueDelay(lane candidate) time.Duration {
+	return lane.queue.getDelay() + computeTransferTime(lane.outstandingBytes, t.capacity.getLaneRate())
+}
+
+// selectLane returns the lane for a submission with the given price, if any has room for it.
+func (t *laneTable) selectLane(candidates []candidate, price Price) (selected candidate, isFound bool) {
+	available := slices.DeleteFunc(slices.Clone(candidates), func(lane candidate) bool {
+		return lane.outstandingBytes > t.capacity.computeLaneBytes(maxQueueDelay) ||
+			price < lane.queue.MinPrice && t.estimateQueueDelay(lane) > maxQueueDelay
+	})
+	if len(available) == 0 {
+		return candidate{}, false
+	}
+	selected = t.drawBestLane(available[:min(t.countActiveLanes(), len(available))])
+	if t.estimateQueueDelay(selected) > spillDelay {
+		selected = t.drawBestLane([]candidate{selected, t.drawBestLane(available)})
+	}
+	return selected, true
+}
+
+// drawBestLane reorders lanes.
+func (t *laneTable) drawBestLane(lanes []candidate) (best candidate) {
+	bestCost := mesh.Never
+	for index := range min(choiceCount, len(lanes)) {
+		drawnIndex := index + t.mesh.Random.IntN(len(lanes)-index)
+		lanes[index], lanes[drawnIndex] = lanes[drawnIndex], lanes[index]
+		if cost := lanes[index].replicationDelay + queueWeight*t.estimateQueueDelay(lanes[index]); cost < bestCost {
+			best, bestCost = lanes[index], cost
+		}
+	}
+	return best
+}
+
+// computeLanePrice returns the price that over a quarter of the candidates admit, so that a few owners can neither
+// raise nor lower it.
+func computeLanePrice(candidates []candidate) Price {
+	prices := make([]Price, len(candidates))
+	for index, lane := range candidates {
+		prices[index] = lane.queue.MinPrice
+	}
+	slices.Sort(prices)
+	return prices[len(prices)/4]
+}
