@@ -139,8 +139,7 @@ func (l *Lanes) HandleRemoteTip(lane batch.LaneID) {
 }
 
 // HandleSubmission ignores a malformed payload, since the last hop has not read it.
-func (l *Lanes) HandleSubmission(lane batch.LaneID, from *mesh.Peer, route batch.Route, payload []byte) {
-	isStaked := from.Power > 0
+func (l *Lanes) HandleSubmission(lane batch.LaneID, isStaked bool, route batch.Route, payload []byte) {
 	header, entries, err := decodeMessage[submissionHeader](payload)
 	if err != nil || len(payload) > maxEntriesBytes || len(entries) > 1 && sumBytes(entries) > targetSubmissionBytes {
 		return
@@ -151,9 +150,7 @@ func (l *Lanes) HandleSubmission(lane batch.LaneID, from *mesh.Peer, route batch
 	}
 }
 
-func (l *Lanes) HandleReply(lane batch.LaneID, payload []byte) {
-	peer := l.table.mesh.FindPeer(lane.Owner)
-	isFromOtherSite := peer != nil && peer.IsInOtherSite()
+func (l *Lanes) HandleReply(lane batch.LaneID, isFromOtherSite bool, payload []byte) {
 	if reply, _, err := decodeMessage[replyHeader](payload); err == nil {
 		l.origin.applyReply(lane, reply, isFromOtherSite)
 		l.origin.acceptTransactions()

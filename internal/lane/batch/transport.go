@@ -14,7 +14,7 @@ type Route []byte
 type Transport interface {
 	// FollowLane starts to receive, announce and serve a lane: the node's own, or one from Listener.HandleLane.
 	FollowLane(descriptor Descriptor)
-	// DropLane ends that, and frees the lane's batches.
+	// DropLane ends that, and frees the lane's batches. A lane that is followed again can repeat recent ones.
 	DropLane(lane LaneID)
 	// PublishBatch takes the next batch of the node's own lane. The Listener does not get it.
 	PublishBatch(sealed *Batch)
@@ -38,7 +38,7 @@ type Transport interface {
 // Listener receives the events of a Transport. Package lane implements it.
 type Listener interface {
 	// HandleLane reports a lane that a peer announces and this node does not follow, and repeats that about once a
-	// second. Nothing in descriptor is verified. An error disconnects the peer.
+	// second while the lane advances there. Nothing in descriptor is verified. An error disconnects the peer.
 	HandleLane(descriptor Descriptor) error
 	// HandleBatch gets the batches of a followed lane once each, in order, with verified signatures and links. The
 	// first may have any sequence number, and so may one after a gap that no peer retains. An error is the owner's
@@ -48,8 +48,10 @@ type Listener interface {
 	HandleLaneFault(lane LaneID, reason error)
 	// HandleRemoteTip reports that GetRemoteTip has risen.
 	HandleRemoteTip(lane LaneID)
-	// HandleSubmission gets a payload for the node's own lane. from is the last hop, which has not read it.
-	HandleSubmission(lane LaneID, from *mesh.Peer, route Route, payload []byte)
-	// HandleReply gets the payload of a SendReply.
-	HandleReply(lane LaneID, payload []byte)
+	// HandleSubmission gets a payload for the node's own lane. isStaked is set if every node on its way has power,
+	// as far as those nodes tell the truth.
+	HandleSubmission(lane LaneID, isStaked bool, route Route, payload []byte)
+	// HandleReply gets the payload of a SendReply. isFromOtherSite is set if the round trips of its hops show that
+	// the owner is not in this node's site.
+	HandleReply(lane LaneID, isFromOtherSite bool, payload []byte)
 }

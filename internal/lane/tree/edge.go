@@ -17,6 +17,10 @@ type neighbor struct {
 	edges [MaxLaneCount]*edge
 	// routeLabel distinguishes the peer in a route from earlier peers with its Index.
 	routeLabel uint16
+	// cost is the delay that the peer asks children to add when they compare it with other parents.
+	cost time.Duration
+	// sourceCount is the number of this node's subscriptions at the peer.
+	sourceCount int
 	reputation
 	// fetchedBytes is the size of the batches that the peer has fetched in this maintenanceInterval.
 	fetchedBytes int
@@ -34,6 +38,9 @@ type edge struct {
 	// subscription is this node's at the peer, and cursor the peer's at this node.
 	subscription
 	cursor
+	claim
+	// receivedTip is the sequence number up to which a batch from the peer is no answer to a subscription.
+	receivedTip uint64
 }
 
 func (n *neighbor) getEdge(alias byte) (*edge, error) {
@@ -68,7 +75,8 @@ func (t *Trees) handleAnnouncement(from *neighbor, alias byte, payload []byte) e
 	}
 	announced := &edge{
 		peer: from, alias: alias, descriptor: batch.Descriptor{Lane: id, Credential: bytes.Clone(credential)},
-		announcedAt: t.mesh.Now(), reportAt: t.mesh.Now() + reportInterval, offer: offer{hasSlot: true},
+		announcedAt: t.mesh.Now(), reportAt: t.mesh.Now() + reportInterval,
+		offer: offer{hasSlot: true, advancedAt: t.mesh.Now()},
 	}
 	from.edges[alias] = announced
 	if followed := t.lanesByID[id]; followed != nil {
@@ -108,7 +116,8 @@ func (t *Trees) reportLanes() {
 	isReported := map[descriptorKey]bool{}
 	for _, peer := range t.mesh.GetPeers() {
 		for _, announced := range t.neighbors[peer.Index].edges {
-			if announced == nil || announced.lane != nil || announced.reportAt > t.mesh.Now() || !peer.IsUsable() {
+			if announced == nil || announced.lane != nil || announced.reportAt > t.mesh.Now() ||
+				t.mesh.Now()-announced.advancedAt > stallTimeout {
 				continue
 			}
 			announced.reportAt = t.mesh.Now() + reportInterval

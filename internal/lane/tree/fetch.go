@@ -73,7 +73,7 @@ func (t *Trees) selectHolder(pending *fetch) (best *neighbor) {
 		switch announced := holder.findEdge(pending.reference.Lane); {
 		case peer == pending.source:
 			return holder
-		case announced == nil || t.mesh.Now() < holder.suspectUntil:
+		case announced == nil || holder.isSuspect(t.mesh.Now()):
 			delay += 2 * time.Second
 		case announced.tip < pending.reference.Sequence:
 			delay += time.Second

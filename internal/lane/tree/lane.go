@@ -91,11 +91,14 @@ func (t *Trees) appendBatch(followed *lane, appended *batch.Batch) {
 func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error {
 	followed, sequence := source.lane, batch.PeekSequence(encoded)
 	isNew := sequence > followed.getTip() && (sequence == followed.getTip()+1 || source.maySkip)
-	if isNew || sequence > source.subscribedTip && sequence <= followed.getTip() {
-		source.isAnswerOwed, source.maySkip, source.activeAt = false, false, t.mesh.Now()
+	if isNew || sequence > source.receivedTip && sequence <= followed.getTip() {
+		source.claim, source.receivedTip, source.maySkip, source.activeAt = claim{}, sequence, false, t.mesh.Now()
 	}
 	if !isNew {
 		t.Counters.DuplicateBytes += int64(len(encoded))
+		if sequence > followed.getTip() {
+			t.cancelSubscription(source, 0)
+		}
 		if held := followed.findRecord(sequence); held == nil || bytes.Equal(held.Encoded, encoded) {
 			return nil
 		}

@@ -32,8 +32,9 @@ const (
 	kindBatch
 	// kindConflict: the summaries of two batches that cannot be in one lane.
 	kindConflict
-	// kindSubmission and kindReply: size of the route (1 byte), route, payload.
+	// kindSubmission: isStaked (1 byte), size of the route (1 byte), route, payload.
 	kindSubmission
+	// kindReply: the sum and the maximum of the earlier hops' round trips, size of the route (1 byte), route, payload.
 	kindReply
 	kindCount
 )
@@ -46,7 +47,7 @@ const (
 
 var minPayloadBytes = [kindCount]int{
 	kindAnnouncement: laneIDBytes, kindFetchRequest: hashBytes, kindFetchResponse: hashBytes, kindSubscription: 11,
-	kindBatch: pathBytes + batch.HeaderBytes, kindConflict: 2 * len(batch.Summary{}), kindSubmission: 1, kindReply: 1,
+	kindBatch: pathBytes + batch.HeaderBytes, kindConflict: 2 * len(batch.Summary{}), kindSubmission: 2, kindReply: 5,
 }
 
 func (t *Trees) sendMessage(to *mesh.Peer, maxDelay time.Duration, parts ...[]byte) {
@@ -93,8 +94,10 @@ func (t *Trees) handleLaneMessage(source *edge, kind byte, payload []byte) error
 		return t.handleBatch(source, path{decodeDuration(payload), payload[2], payload[3] != 0}, payload[pathBytes:])
 	case kindConflict:
 		return t.handleConflict(source.lane, payload)
-	case kindSubmission, kindReply:
-		return t.handleRoutedMessage(source, kind, payload)
+	case kindSubmission:
+		return t.handleSubmission(source, payload[0] != 0, payload[1:])
+	case kindReply:
+		return t.handleReply(source, roundTrips{decodeDuration(payload), decodeDuration(payload[2:])}, payload[4:])
 	}
 	return nil
 }

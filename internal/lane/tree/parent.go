@@ -2,7 +2,6 @@ package tree
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/mesh"
@@ -19,41 +18,27 @@ const (
 	JoinPeriod = 3 * time.Second
 	// answerTimeout is how long a peer may take to answer a request, besides two round trips.
 	answerTimeout = 400 * time.Millisecond
-	// withholdingTimeout is the time after which a peer that owes an answer is disconnected.
-	withholdingTimeout = 8 * time.Second
 	// raceMargin is the time for a candidate to send its backlog. After that and a round trip, the next batch decides.
 	raceMargin = 20 * time.Millisecond
-	// retryDelay is the time between the end of a subscription and a repair over the same edge, and trialRetryDelay
-	// that until a trial.
-	retryDelay      = 250 * time.Millisecond
-	trialRetryDelay = 10 * time.Second
+	// retryDelay is the time between the end of a subscription and a repair over the same edge. The other two apply
+	// to a repair at a suspect peer, and to a trial.
+	suspectRetryDelay = time.Second
+	retryDelay        = 250 * time.Millisecond
+	trialRetryDelay   = 10 * time.Second
 	// minTrialGain is the expected gain that justifies a trial's duplicates.
 	minTrialGain = 30 * time.Millisecond
 	// maxTrialCount bounds the trials in each maintenanceInterval.
 	maxTrialCount = 2
-	// A peer is suspect for suspicionPeriod after a timeout, and proven for provenPeriod after a new batch.
-	suspicionPeriod = 10 * time.Second
-	provenPeriod    = 30 * time.Second
 )
 
 // subscription is the state of this node's last request over an edge.
 type subscription struct {
-	subscribedTip uint64
 	// activeAt is the time of the request or of the last batch since, and endedAt is zero before the first end.
 	subscribedAt, activeAt, endedAt time.Duration
-	// isRepair is set if the peer had claimed a batch after subscribedTip. It then owes a batch or a refusal.
-	isRepair, isAnswerOwed bool
+	// isRepair is set if the peer had claimed a batch after subscribedTip.
+	isRepair bool
 	// maySkip is set if the first batch need not follow the tip.
 	maySkip bool
-}
-
-// reputation is what ranks a peer as a parent in all lanes.
-type reputation struct {
-	// cost is the delay that the peer asks children to add when they compare it with other parents.
-	cost                      time.Duration
-	suspectUntil, provenUntil time.Duration
-	// sourceCount is the number of this node's subscriptions at the peer.
-	sourceCount int
 }
 
 func (n *neighbor) getAnswerTimeout() time.Duration { return 2*n.RoundTrip + answerTimeout }
@@ -84,11 +69,16 @@ func (t *Trees) computeRepairTime(source *edge) time.Duration {
 	if parent := source.lane.parent; parent != nil && parent.peer.IsUsable() {
 		repairAt += delay
 	}
-	if !source.hasSlot || t.mesh.Now() < source.peer.suspectUntil {
+	if !source.hasSlot {
 		repairAt += delay
 	}
 	if source.requiresSkip() {
-		repairAt += skipDelay
+		// After RetentionPeriod, no other peer is likely to have the next batch either.
+		repairAt = max(repairAt, min(repairAt, source.lane.advancedAt+RetentionPeriod)+skipDelay)
+	}
+	if source.peer.isSuspect(t.mesh.Now()) {
+		// The tip can be false, so it counts only while the lane does not advance.
+		return max(max(repairAt, source.lane.advancedAt+delay)+delay, source.endedAt+suspectRetryDelay)
 	}
 	return max(repairAt, source.endedAt+retryDelay)
 }
@@ -111,9 +101,9 @@ func (t *Trees) repairLane(followed *lane) {
 	switch {
 	case repairAt <= now:
 		if candidate := followed.candidate; candidate != nil {
-			if candidate.isAnswerOwed {
+			if candidate.isClaimOpen {
 				t.Counters.TimeoutCount++
-				candidate.peer.suspectUntil = now + suspicionPeriod
+				candidate.peer.addPenalty(timeoutPenalty, now)
 			}
 			t.cancelSubscription(candidate, 0)
 		}
@@ -142,13 +132,13 @@ func (t *Trees) selectSource(followed *lane, isEligible func(*edge) bool) (best 
 		}
 		// A peer can claim any lead, so only a proven one gains by it.
 		delay := other.computeCost() - other.getLead()
-		if now >= other.peer.provenUntil {
+		if !other.peer.hasDeliveredWithin(provenPeriod, now) {
 			delay = max(delay, other.computeCost()) + minTrialGain
 		}
 		if !other.hasSlot {
 			delay += maxLead
 		}
-		if now < other.peer.suspectUntil {
+		if other.peer.isSuspect(now) {
 			delay += 2 * maxLead
 		}
 		if other.hasEndedWithin(trialRetryDelay, now) {
@@ -179,7 +169,7 @@ func (t *Trees) startTrials() {
 			for _, other := range followed.edges {
 				gain := other.getLead() + parentCost - other.computeCost()
 				if gain > bestGain && other != followed.parent && other.hasSlot && !other.isChild && !other.requiresSkip() &&
-					other.getLead() > 0 && other.peer.IsUsable() && now >= other.peer.suspectUntil &&
+					other.getLead() > 0 && other.peer.IsUsable() && !other.peer.isSuspect(now) &&
 					!other.hasEndedWithin(trialRetryDelay, now) {
 					best, bestGain = other, gain
 				}
@@ -204,13 +194,13 @@ func (t *Trees) subscribeAt(source *edge, isRepair bool) {
 	followed.candidate = source
 	source.peer.sourceCount++
 	source.subscription = subscription{
-		subscribedTip: followed.getTip(), subscribedAt: now, activeAt: now,
-		isRepair: isRepair, isAnswerOwed: isRepair, maySkip: maxAge != 0,
+		subscribedAt: now, activeAt: now, isRepair: isRepair, maySkip: maxAge != 0,
 	}
 	request := binary.BigEndian.AppendUint64([]byte{kindSubscription, followed.alias}, followed.getTip())
 	t.sendMessage(source.peer.Peer, 0, appendDuration(append(request, encodeBool(isRepair)), maxAge))
 	if isRepair {
 		t.Counters.RepairCount++
+		source.openClaim(now)
 		followed.repairTimer.FireWithin(source.peer.getAnswerTimeout())
 	} else {
 		t.Counters.TrialCount++
@@ -236,10 +226,13 @@ func (t *Trees) cancelSubscription(source *edge, maxDelay time.Duration) {
 }
 
 func (t *Trees) handleRefusal(source *edge) {
-	source.isAnswerOwed = false
+	source.isRefused = true
 	if source.isSource() {
 		t.Counters.RefusalCount++
 		source.hasSlot = false
+		if source.isClaimOpen {
+			source.peer.addPenalty(failurePenalty, t.mesh.Now())
+		}
 		t.cancelSubscription(source, lazyDelay)
 	}
 }
@@ -247,7 +240,7 @@ func (t *Trees) handleRefusal(source *edge) {
 // recordDelivery follows each new batch, and decides between the parent and the candidate.
 func (t *Trees) recordDelivery(source *edge) {
 	followed, now := source.lane, t.mesh.Now()
-	source.peer.provenUntil = now + provenPeriod
+	source.peer.deliveredAt = now
 	parent, candidate := followed.parent, followed.candidate
 	if candidate == nil {
 		return
@@ -267,6 +260,9 @@ func (t *Trees) recordDelivery(source *edge) {
 			other.leads = [2]time.Duration{other.leads[0] - gain, other.leads[1] - gain}
 		}
 	case source == parent && isDecisive:
+		if !candidate.isRepair || candidate.isClaimOpen {
+			candidate.peer.addPenalty(failurePenalty, now)
+		}
 		t.cancelSubscription(candidate, 0)
 	}
 }
@@ -276,19 +272,4 @@ func (t *Trees) measureDuplicates() {
 	batchBytes := float64(t.Counters.BatchBytes - t.measuredCounters.BatchBytes)
 	t.duplicateShare += (duplicateBytes/max(1, duplicateBytes+batchBytes) - t.duplicateShare) / 4
 	t.measuredCounters = t.Counters
-}
-
-func (t *Trees) disconnectWithholders() {
-	for _, followed := range t.lanes {
-		for _, other := range followed.edges {
-			// A silent peer can be cut off, and must not be refused when it returns.
-			if !other.peer.IsUsable() {
-				other.isAnswerOwed = false
-			}
-			if other.isAnswerOwed && t.mesh.Now()-other.subscribedAt > withholdingTimeout {
-				t.mesh.Disconnect(other.peer.Peer, fmt.Errorf("lane %v: no batch after %d within %v, although announced",
-					followed.Lane, other.subscribedTip, withholdingTimeout))
-			}
-		}
-	}
 }

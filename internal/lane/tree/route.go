@@ -59,27 +59,72 @@ func (t *Trees) GetPathDelay(id batch.LaneID) (delay time.Duration, hasRoute boo
 }
 
 func (t *Trees) SendSubmission(id batch.LaneID, payload []byte) bool {
-	return t.forwardSubmission(t.lanesByID[id], nil, payload)
+	return t.forwardSubmission(t.lanesByID[id], true, nil, payload)
 }
 
-func (t *Trees) forwardSubmission(followed *lane, route batch.Route, payload []byte) bool {
+func (t *Trees) forwardSubmission(followed *lane, isStaked bool, route batch.Route, payload []byte) bool {
 	nextHop, _ := t.findNextHop(followed)
-	return nextHop != nil && t.sendRoutedMessage(nextHop, kindSubmission, followed, route, payload)
+	return nextHop != nil &&
+		t.sendRoutedMessage(nextHop, []byte{kindSubmission, followed.alias, encodeBool(isStaked)}, route, payload)
+}
+
+func (t *Trees) handleSubmission(source *edge, isStaked bool, message []byte) error {
+	route, payload, err := cutRoute(message)
+	if err != nil {
+		return err
+	}
+	route = binary.BigEndian.AppendUint16(slices.Clip(route), uint16(source.peer.Index))
+	route = binary.BigEndian.AppendUint16(route, source.peer.routeLabel)
+	isStaked = isStaked && source.peer.Power > 0
+	if source.lane.isOwn {
+		t.listener.HandleSubmission(source.lane.Lane, isStaked, route, payload)
+	} else if len(route) < maxRouteHopCount*routeHopBytes {
+		t.forwardSubmission(source.lane, isStaked, route, payload)
+	}
+	return nil
+}
+
+// roundTrips summarizes the hops of a reply.
+type roundTrips struct{ sum, longest time.Duration }
+
+// hasLeftSite applies the triangle inequality, with an eighth of the longest hop as a margin: the other hops cannot
+// have led back to the owner's site.
+func (r roundTrips) hasLeftSite() bool {
+	owner := mesh.Peer{Link: mesh.Link{RoundTrip: r.longest*7/8 - (r.sum - r.longest)}}
+	return owner.IsInOtherSite()
 }
 
 func (t *Trees) SendReply(id batch.LaneID, route batch.Route, payload []byte) {
-	followed, offset := t.lanesByID[id], len(route)-routeHopBytes
-	if followed == nil || offset < 0 {
-		return
-	}
-	index, label := int(binary.BigEndian.Uint16(route[offset:])), binary.BigEndian.Uint16(route[offset+2:])
-	if index < len(t.neighbors) && t.neighbors[index] != nil && t.neighbors[index].routeLabel == label {
-		t.sendRoutedMessage(t.neighbors[index].Peer, kindReply, followed, route[:offset], payload)
+	if own := t.lanesByID[id]; own != nil && len(route) > 0 {
+		t.forwardReply(own, roundTrips{}, route, payload)
 	}
 }
 
-func (t *Trees) sendRoutedMessage(to *mesh.Peer, kind byte, followed *lane, route batch.Route, payload []byte) bool {
-	header := []byte{kind, followed.alias, byte(len(route))}
+func (t *Trees) forwardReply(followed *lane, hops roundTrips, route batch.Route, payload []byte) {
+	offset := len(route) - routeHopBytes
+	index, label := int(binary.BigEndian.Uint16(route[offset:])), binary.BigEndian.Uint16(route[offset+2:])
+	if index < len(t.neighbors) && t.neighbors[index] != nil && t.neighbors[index].routeLabel == label {
+		header := appendDuration(appendDuration([]byte{kindReply, followed.alias}, hops.sum), hops.longest)
+		t.sendRoutedMessage(t.neighbors[index].Peer, header, route[:offset], payload)
+	}
+}
+
+func (t *Trees) handleReply(source *edge, hops roundTrips, message []byte) error {
+	route, payload, err := cutRoute(message)
+	if err != nil {
+		return err
+	}
+	hops = roundTrips{hops.sum + source.peer.RoundTrip, max(hops.longest, source.peer.RoundTrip)}
+	if len(route) == 0 {
+		t.listener.HandleReply(source.lane.Lane, hops.hasLeftSite(), payload)
+	} else {
+		t.forwardReply(source.lane, hops, route, payload)
+	}
+	return nil
+}
+
+func (t *Trees) sendRoutedMessage(to *mesh.Peer, header []byte, route batch.Route, payload []byte) bool {
+	header = append(header, byte(len(route)))
 	if to.GetUnacknowledgedBytes() > maxQueuedBytes || len(header)+len(route)+len(payload) > mesh.MaxMessageBytes {
 		return false
 	}
@@ -87,26 +132,10 @@ func (t *Trees) sendRoutedMessage(to *mesh.Peer, kind byte, followed *lane, rout
 	return true
 }
 
-func (t *Trees) handleRoutedMessage(source *edge, kind byte, message []byte) error {
+func cutRoute(message []byte) (route batch.Route, payload []byte, err error) {
 	routeBytes := int(message[0])
 	if routeBytes >= len(message) || routeBytes%routeHopBytes != 0 || routeBytes >= maxRouteHopCount*routeHopBytes {
-		return fmt.Errorf("routed message of %d bytes has an invalid route of %d bytes", len(message), routeBytes)
+		return nil, nil, fmt.Errorf("routed message of %d bytes has an invalid route of %d", len(message), routeBytes)
 	}
-	followed, route, payload := source.lane, batch.Route(message[1:1+routeBytes]), message[1+routeBytes:]
-	if kind == kindReply {
-		if len(route) == 0 {
-			t.listener.HandleReply(followed.Lane, payload)
-		} else {
-			t.SendReply(followed.Lane, route, payload)
-		}
-		return nil
-	}
-	route = binary.BigEndian.AppendUint16(slices.Clip(route), uint16(source.peer.Index))
-	route = binary.BigEndian.AppendUint16(route, source.peer.routeLabel)
-	if followed.isOwn {
-		t.listener.HandleSubmission(followed.Lane, source.peer.Peer, route, payload)
-	} else if len(route) < maxRouteHopCount*routeHopBytes {
-		t.forwardSubmission(followed, route, payload)
-	}
-	return nil
+	return message[1 : 1+routeBytes], message[1+routeBytes:], nil
 }

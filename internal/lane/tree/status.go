@@ -24,6 +24,8 @@ type offer struct {
 	// The peer retains the batches after expiredTip, up to tip.
 	expiredTip, tip uint64
 	hasSlot         bool
+	// advancedAt is the time of the announcement, or of the last status that raised tip.
+	advancedAt time.Duration
 	// awaitedTip is the first tip that the peer has reported and this node lacks, or zero. That report arrived at
 	// awaitedSince, and said that the peer had held the batch for awaitedAge.
 	awaitedTip               uint64
@@ -70,6 +72,9 @@ func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
 			return err
 		}
 		hasAdvanced := tip > source.tip
+		if hasAdvanced {
+			source.advancedAt = t.mesh.Now()
+		}
 		source.hasSlot, source.tip = offers[1] != 0, tip
 		source.expiredTip = tip - min(tip, uint64(binary.BigEndian.Uint16(offers[4:])))
 		if source.lane != nil {

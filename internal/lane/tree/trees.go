@@ -25,8 +25,10 @@ const (
 	MaxCredentialBytes = 128 << 10
 	// maintenanceInterval is the period of rate measurement, eviction, expiry and trials.
 	maintenanceInterval = 500 * time.Millisecond
-	// reportInterval is the period of Listener.HandleLane for one lane.
+	// reportInterval is the period of Listener.HandleLane for one lane. The reports end when the peer's tip has not
+	// risen for stallTimeout, or nodes would make each other follow a dead lane forever.
 	reportInterval = time.Second
+	stallTimeout   = 5 * time.Second
 	// statusGap is the mean time between two statuses of a node, to any peers. A missing batch shows in the next
 	// status of any peer, so the time to detect it does not depend on the number of peers.
 	statusGap = 40 * time.Millisecond
@@ -144,6 +146,10 @@ func (t *Trees) DropLane(id batch.LaneID) {
 	dropped.repairTimer.Stop()
 	t.store.removeLane(dropped)
 	for _, detached := range dropped.edges {
+		if detached.isSource() {
+			detached.peer.sourceCount--
+		}
+		detached.awaitedTip, detached.claim = 0, claim{}
 		detached.lane, detached.subscription, detached.cursor = nil, subscription{}, cursor{}
 		detached.reportAt = t.mesh.Now() + reportInterval
 	}
