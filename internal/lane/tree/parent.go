@@ -12,8 +12,9 @@ const (
 	// duplicateBackoff times the share of duplicates, because repairs only add to the queue of a saturated node.
 	repairDelay      = 150 * time.Millisecond
 	duplicateBackoff = 10
-	// skipDelay is how long a node waits for a peer that retains its next batch, before it continues after a gap.
-	skipDelay = mesh.MaxStatusInterval
+	// skipDelay is how long after a new connection a node waits for others, whose peers may retain its next batch,
+	// before it continues after a gap.
+	skipDelay = 2 * time.Second
 	// JoinPeriod is how far before FollowLane a lane's batches start, and how far back they resume after a gap.
 	JoinPeriod = 3 * time.Second
 	// answerTimeout is how long a peer may take to answer a request, besides two round trips.
@@ -73,8 +74,8 @@ func (t *Trees) computeRepairTime(source *edge) time.Duration {
 		repairAt += delay
 	}
 	if source.requiresSkip() {
-		// After RetentionPeriod, no other peer is likely to have the next batch either.
-		repairAt = max(repairAt, min(repairAt, source.lane.advancedAt+RetentionPeriod)+skipDelay)
+		// The other peers get a status interval to report the next batch.
+		repairAt = max(repairAt+t.computeStatusInterval(), source.announcedAt+skipDelay)
 	}
 	if source.peer.isSuspect(t.mesh.Now()) {
 		// The tip can be false, so it counts only while the lane does not advance.

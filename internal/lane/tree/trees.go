@@ -95,7 +95,7 @@ func (t *Trees) AddPeer(peer *mesh.Peer) {
 	for _, followed := range t.lanes {
 		t.sendAnnouncement(peer, followed)
 	}
-	t.updateStatusInterval()
+	t.mesh.SetStatusInterval(t.computeStatusInterval())
 }
 
 func (t *Trees) RemovePeer(peer *mesh.Peer) {
@@ -105,11 +105,11 @@ func (t *Trees) RemovePeer(peer *mesh.Peer) {
 		}
 	}
 	t.neighbors[peer.Index] = nil
-	t.updateStatusInterval()
+	t.mesh.SetStatusInterval(t.computeStatusInterval())
 }
 
-func (t *Trees) updateStatusInterval() {
-	t.mesh.SetStatusInterval(time.Duration(len(t.mesh.GetPeers())) * statusGap)
+func (t *Trees) computeStatusInterval() time.Duration {
+	return time.Duration(len(t.mesh.GetPeers())) * statusGap
 }
 
 func (t *Trees) FollowLane(descriptor batch.Descriptor) {
