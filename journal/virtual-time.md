@@ -56,3 +56,16 @@ These changes were measured only together:
 - Nodes of which a scenario takes a snapshot share file content too. Their blocks were on tmpfs.
 - Link rates apply only once the network is ready. With them, 1,060 nodes needed 68 virtual seconds to start.
 - The heap is reserved in blocks of 256 MiB. One allocation of the whole limit sometimes made all 18 GiB resident at the start.
+
+Afterwards, 1,060 nodes were ready in 12 virtual seconds and 295 wall seconds, with builds on the same cores. That misses the goal of 3
+minutes. At 300 tx/s they needed 11 wall seconds per virtual second and 28.2 GiB, without tmpfs. Neither 3,000 tx/s nor 260 nodes was
+measured again.
+
+## The operator's keys at 1,060 nodes
+
+In the prototype's run they missed every block, and the guess was the signers' cap of 100 Mbit/s. Two runs of 15 s did not reproduce it: the
+keys signed every block under that cap. In steady state a replica receives only 10 Mbit/s, so the guess is wrong there.
+
+The cap does matter while keys become unfenced. Uncapped, a replica received 126 Mbit/s over 5 s of the start. Capped, one replica received
+nothing from another for 3.5 s, and the network was ready 49 s after its first block. A backlog of proofs after a start or a halt is therefore the
+likely cause, but it is unconfirmed: the halt of `pace/thousand-internet.json` was not run.
