@@ -78,19 +78,19 @@ func TestLostSourceAndTargetAreRecovered(t *testing.T) {
 	d.requireNoDoubleSignature()
 }
 
-// recoverInHalt recovers the key to a new cluster of three, and waits until its status matches expectedPattern.
+// recoverInHalt recovers the key to a new cluster of three, and waits until its JSON status matches expectedPattern.
 func (d *deployment) recoverInHalt(cluster, expectedPattern string) {
 	d.startCluster(cluster, replicaNames...)
 	d.Start("recover", "haltsafe signer recover --home $ADMIN --credentials nodes --to "+cluster+"/admin")
 	getStatus := "haltsafe signer status --home " + cluster + "/admin"
 	d.waitForOutput(getStatus, "confirm-moved")
 	d.runf("haltsafe signer confirm-moved --home %s/admin", cluster)
-	d.waitForOutput(getStatus, expectedPattern)
+	d.waitForOutput(getStatus+" --json", expectedPattern)
 }
 
 const (
-	unfencedPattern = "1 of 1 keys can sign"
-	vetoedPattern   = `(?s)0 of 1 keys can.*has\s+vetoed`
+	unfencedPattern = `"can_sign": true`
+	vetoedPattern   = `(?s)"can_sign": false.*has vetoed`
 )
 
 // replaceMainInHalt returns a halted chain, whose key the cluster "first" has recovered from the stopped "main".
@@ -109,8 +109,9 @@ func TestFirstRecoveryVetoesSecond(t *testing.T) {
 func TestReplacementVetoesLostClusterThatReturns(t *testing.T) {
 	d := replaceMainInHalt(t)
 	d.start("main/a")
-	require.Regexp(t, vetoedPattern, d.waitForStatus(unfencedPattern+"|"+vetoedPattern))
-	d.waitForOutput("haltsafe signer status --home first/admin", unfencedPattern)
+	require.Regexp(t, vetoedPattern,
+		d.waitForOutput("haltsafe signer status --home $ADMIN --json", unfencedPattern+"|"+vetoedPattern))
+	d.waitForOutput("haltsafe signer status --home first/admin --json", unfencedPattern)
 }
 
 func TestInterruptedMigrationDoesNotBlockHandover(t *testing.T) {

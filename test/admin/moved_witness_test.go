@@ -77,6 +77,6 @@ func TestOneWitnessIsVetoedAfterDisplacement(t *testing.T) {
 	} else {
 		d.stop("moved/w")
 	}
-	d.waitForStatus("1 of 1 keys can sign")
+	d.waitForOutput("haltsafe signer status --home $ADMIN --json", unfencedPattern)
 	require.NotEqual(t, isVetoed("main-w"), isVetoed("moved-w"))
 }

@@ -124,10 +124,9 @@ func (b *bench) timeImport(ctx context.Context, cluster *signercluster.Cluster, 
 
 func (b *bench) timeStatusAndRestart(ctx context.Context, cluster *signercluster.Cluster, keyCount int) error {
 	if err := b.timeStep("signer status", func() error {
-		output, err := cluster.RunAdminCommand(ctx, "signer", "status")
-		if expected := fmt.Sprintf("%d of %d keys can sign", keyCount, keyCount); err == nil && !strings.Contains(output,
-			expected) {
-			return fmt.Errorf("output is %.500q, expected %q in it", output, expected)
+		output, err := cluster.RunAdminCommand(ctx, "signer", "status", "--json")
+		if count := strings.Count(output, `"can_sign": true`); err == nil && count != keyCount {
+			return fmt.Errorf("%d keys can sign, expected %d; output is %.500q", count, keyCount, output)
 		}
 		return err
 	}); err != nil {
