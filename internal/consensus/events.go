@@ -63,6 +63,13 @@ type BlockUnavailable struct {
 // BodyAnnounced reports that the proposer of round 0 has started to send its transactions.
 type BodyAnnounced struct{ Height int64 }
 
+// BlockProgress reports that the node has received verified data that it lacked for the block proposed in Round. It
+// restarts the timeout for that block, so the caller sends it several times per Timeouts.MinPropose while data arrives.
+type BlockProgress struct {
+	Height int64
+	Round  int32
+}
+
 // BlockStored reports that a valid block is durable.
 type BlockStored struct {
 	Height int64
@@ -102,6 +109,7 @@ func (SlowBuild) isEvent()        {}
 func (BlockValidated) isEvent()   {}
 func (BlockUnavailable) isEvent() {}
 func (BodyAnnounced) isEvent()    {}
+func (BlockProgress) isEvent()    {}
 func (BlockStored) isEvent()      {}
 func (RoleOverride) isEvent()     {}
 func (Congestion) isEvent()       {}

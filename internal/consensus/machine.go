@@ -103,6 +103,8 @@ type roundState struct {
 	refusedAt  instant
 	proposal   *chain.SignedMessage
 	proposedAt instant
+	// progressAt is the time of the last BlockProgress.
+	progressAt time.Duration
 	proposer   proposerState
 	// anyQuorumAt and closingQuorumAt start the timeouts of lines 34 and 47.
 	anyQuorumAt, closingQuorumAt         instant
@@ -162,6 +164,10 @@ func (m *Machine) recordEvent(event Event) {
 		m.markBlockValidated(event)
 	case BlockUnavailable:
 		m.markBlockUnavailable(event)
+	case BlockProgress:
+		if event.Height == m.height.number && event.Round == m.round.number {
+			m.round.progressAt = m.now
+		}
 	case BlockStored:
 		m.markBlockStored(event)
 	case BodyAnnounced:

@@ -88,7 +88,9 @@ func (m *Machine) choosePrevote() (chain.BlockID, bool) {
 		awaitsPolka := proposal.POLRound > block.getPolkaRound()
 		switch {
 		case !block.isComplete && !block.isUnavailable:
-			deadline = max(deadline, block.proposedAt.at+m.getProposeTimeout())
+			// The bound keeps a proposer that sends slowly from holding the round open.
+			progressAt := min(round.progressAt, block.proposedAt.at+m.config.Timeouts.Propose)
+			deadline = max(deadline, max(block.proposedAt.at, progressAt)+m.getProposeTimeout())
 			if !m.usesShortTimeouts() {
 				deadline += m.getProposeTimeout()
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
@@ -12,7 +13,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
-const maxChunkMessageBytes = blockfetch.MaxChunkBytes + 4<<10
+const (
+	maxChunkMessageBytes = blockfetch.MaxChunkBytes + 4<<10
+	minProgressInterval  = 100 * time.Millisecond
+)
 
 func (g *Gossip) getHeaderSignBytes(proposal chain.Message, header blockfetch.Header) []byte {
 	signBytes := binary.BigEndian.AppendUint32(chain.NewSigningDomain("chunks/1", g.ChainID), uint32(header.BlockBytes))
@@ -152,6 +156,9 @@ func (g *Gossip) handleChunk(peer *peerState, payload []byte) error {
 	}
 	g.runLocked(func() {
 		g.forwardChunk(peer, target, chunk, message.Hop)
+		if target.block.NeedsChunk(target.assembly, chunk.Index) {
+			g.reportProgress(target)
+		}
 		needsTimer := g.current.GetNextRequestTime() == 0
 		isDecodable = target.block.AddChunk(target.assembly, chunk, g.now(), g.getFetchDelay())
 		if needsTimer {
@@ -162,6 +169,15 @@ func (g *Gossip) handleChunk(peer *peerState, payload []byte) error {
 		g.decodeBlock(target)
 	}
 	return nil
+}
+
+// reportProgress ignores a header that no proposer has signed, since any peer can invent its chunks.
+func (g *Gossip) reportProgress(target chunkTarget) {
+	state, round := target.state, target.assembly.Proposal.Round
+	if state == g.current && target.assembly.Origin != nil && g.now() >= state.nextProgressAt && g.OnBlockProgress != nil {
+		state.nextProgressAt = g.now() + minProgressInterval
+		g.events.push(func() { g.OnBlockProgress(state.Height, round) })
+	}
 }
 
 // locateChunk verifies what a chunk says about its block. The result has no assembly if this node has no use for it.

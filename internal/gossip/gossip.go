@@ -73,6 +73,8 @@ type Options struct {
 	OnRecoveryFrom func(origin chain.Address, payload []byte)
 	// OnBody reports that the proposer of the current height has started to send a body.
 	OnBody func(height int64)
+	// OnBlockProgress reports a new chunk of the block or body that the proposer of round has signed.
+	OnBlockProgress func(height int64, round int32)
 	// OnBadBlock reports that the data which the proposer has sent is not the block id.
 	OnBadBlock func(height int64, id chain.BlockID)
 	// OnCongestedValidators reports the validators of height that are slower than the quorum, and those that forward no
@@ -164,6 +166,8 @@ type heightState struct {
 	// decidedAt is zero until a commit is verified.
 	decidedAt                              time.Duration
 	hasRequestedCommit, hasRequestedChunks bool
+	// nextProgressAt is the earliest time of the next OnBlockProgress.
+	nextProgressAt time.Duration
 	// ownPrecommit is this node's latest for a block, or nil. It has been sent directly to precommitRecipients.
 	ownPrecommit        *chain.VoteGroup
 	precommitRecipients []p2p.ID

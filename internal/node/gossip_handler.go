@@ -74,6 +74,10 @@ func (h gossipHandler) handleBadBlock(height int64, id chain.BlockID) {
 	h.dispatchEvent(consensus.BlockUnavailable{Height: height, Block: id})
 }
 
+func (h gossipHandler) handleBlockProgress(height int64, round int32) {
+	h.dispatchEvent(consensus.BlockProgress{Height: height, Round: round})
+}
+
 func (h gossipHandler) handleBody(height int64) {
 	h.dispatchEvent(consensus.BodyAnnounced{Height: height})
 }
