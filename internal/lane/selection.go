@@ -22,6 +22,9 @@ const (
 	queueWeight = 3
 	// A lane gets no submission once its heartbeat is late by heartbeatMargin.
 	heartbeatMargin = 500 * time.Millisecond
+	// A node is cut off if no batch has arrived for silenceTimeout, although minMissedCount heartbeats were due.
+	silenceTimeout = 800 * time.Millisecond
+	minMissedCount = 3
 )
 
 // candidate is a lane to which an origin can submit.
@@ -57,13 +60,28 @@ func (t *laneTable) isStandalone() bool {
 	return isQuorum(t.mesh.Self.Power, t.mesh.Self.TotalPower) && t.findReplicaRoundTrip() == mesh.Never
 }
 
+// areLanesSilent detects a cut about a second before the peers become unusable.
+func (t *laneTable) areLanesSilent() bool {
+	now, missedCount := t.mesh.Now(), 0
+	for _, view := range t.views {
+		switch silence := now - view.heardAt; {
+		case view.Lane.Owner == t.mesh.Self.ID || !t.isOpen(view):
+		case silence < silenceTimeout:
+			return false
+		case silence > view.heartbeat+silenceTimeout-busyHeartbeat:
+			missedCount++
+		}
+	}
+	return missedCount >= minMissedCount
+}
+
 // listCandidates returns the usable lanes by rank, and none if the node is cut off. Avoided lanes are omitted, unless
 // there is no other.
 func (t *laneTable) listCandidates() []candidate {
 	now, replicaRoundTrip := t.mesh.Now(), t.findReplicaRoundTrip()
 	if t.isStandalone() {
 		replicaRoundTrip = 0
-	} else if replicaRoundTrip == mesh.Never {
+	} else if replicaRoundTrip == mesh.Never || t.areLanesSilent() {
 		return nil
 	}
 	var preferred, avoided []candidate

@@ -1,0 +1,83 @@
+package lane
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+)
+
+func (c *testChain) waitForOwners(timeout time.Duration) {
+	c.t.Helper()
+	c.waitUntil(timeout, "targetLaneCount open lanes", func() bool { return len(c.listOwners()) == targetLaneCount })
+}
+
+func TestTicketsSampleByPower(t *testing.T) {
+	const termCount = 2000
+	winCount := 0
+	for term := range int64(termCount) {
+		height := term * termBlockCount
+		heavyTicket, isWinner := drawTicket(sha256.Sum256(nil), 30, height), true
+		for index := range byte(70) {
+			isWinner = isWinner && heavyTicket < drawTicket(sha256.Sum256([]byte{index}), 1, height)
+		}
+		if isWinner {
+			winCount++
+		}
+	}
+	if winCount < termCount*27/100 || winCount > termCount*33/100 {
+		t.Fatalf("30%% of the power has the best ticket in %d of %d terms", winCount, termCount)
+	}
+}
+
+func TestOwnersRotateWithoutDelayingClients(t *testing.T) {
+	c := startChain(t, chainOptions{seed: 1, powers: listEqualPowers(40)})
+	c.waitForOwners(0)
+	before := c.listOwners()
+	c.commit.Height += maxHeightLag / 2
+	var records []*record
+	for range 25 {
+		c.commit.Height += maxHeightLag / 4
+		records = append(records, c.offerLoad(c.nodes, 50, time.Second)...)
+	}
+	c.requireAcceptance(600*time.Millisecond, records...)
+	c.commit.Height += termBlockCount
+	c.Run(10 * time.Second)
+	c.waitForOwners(10 * time.Second)
+	if newCount := len(excludeNodes(c.listOwners(), before...)); newCount < 4 {
+		t.Fatalf("%d owners are new after a term, expected at least 4", newCount)
+	}
+}
+
+func TestLostOwnersAreReplaced(t *testing.T) {
+	c := startChain(t, chainOptions{seed: 2, powers: listEqualPowers(40)})
+	lost := excludeNodes(c.listOwners(), c.nodes[0])[:10]
+	survivors := excludeNodes(c.nodes, lost...)
+	records := c.offerLoad(survivors, 100, time.Second)
+	for _, node := range lost {
+		node.SetSilent(true)
+	}
+	c.requireAcceptance(3*time.Second, append(records, c.offerLoad(survivors, 100, 3*time.Second)...)...)
+	c.requireAcceptance(600*time.Millisecond, c.offerLoad(survivors, 100, 2*time.Second)...)
+	c.waitForOwners(10 * time.Second)
+	if slices.ContainsFunc(c.listOwners(), func(node *testNode) bool { return slices.Contains(lost, node) }) {
+		t.Fatal("a silent node still counts as an owner")
+	}
+}
+
+func TestBestRankedThirdCannotCensor(t *testing.T) {
+	c := startChain(t, chainOptions{seed: 3, powers: listEqualPowers(40)})
+	censors := c.listOwners()[:13]
+	for _, node := range censors {
+		node.isCensoring = true
+	}
+	honest := excludeNodes(c.nodes, censors...)
+	c.requireAcceptance(5*time.Second, c.offerLoad(honest, 200, 6*time.Second)...)
+	c.requireAcceptance(600*time.Millisecond, c.offerLoad(honest, 200, 2*time.Second)...)
+}
+
+func TestDistantOriginIsAcceptedByAcknowledgement(t *testing.T) {
+	const roundTrip = 300 * time.Millisecond
+	c := startChain(t, chainOptions{powers: followerPowers, siteCount: 5, roundTrip: roundTrip})
+	c.requireAcceptance(roundTrip+submitPeriod+10*time.Millisecond, c.offerLoad(c.nodes[4:], 5000, 2*time.Second)...)
+}
