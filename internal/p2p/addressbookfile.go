@@ -30,7 +30,7 @@ type addressBookFile struct {
 	content []byte
 }
 
-func (f *addressBookFile) readRecords() ([]*p2ppb.AddressRecord, error) {
+func (f *addressBookFile) readRecords() (*p2ppb.AddressBookFile, error) {
 	file, err := f.fileSystem.Open(f.path)
 	if err != nil {
 		return nil, err
@@ -44,15 +44,12 @@ func (f *addressBookFile) readRecords() ([]*p2ppb.AddressRecord, error) {
 	if stored.Version != addressBookVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d", stored.Version, addressBookVersion)
 	}
-	return stored.Records, nil
+	return &stored, nil
 }
 
-// loadRecords verifies no endorsement. The node did so before it stored them, and a record's signature covers it.
-func (h *Host) loadRecords() ([]*verifiedRecord, error) {
-	stored, err := h.bookFile.readRecords()
-	if err != nil {
-		return nil, err
-	}
+// verifyStoredRecords verifies no endorsement. The node did so before it stored them, and a record's signature covers
+// it.
+func (h *Host) verifyStoredRecords(stored []*p2ppb.AddressRecord) ([]*verifiedRecord, error) {
 	for _, record := range stored {
 		if decoded, _, err := decodeRecord(record); err == nil {
 			h.cacheEndorsement(decoded)
@@ -66,8 +63,9 @@ func (h *Host) loadRecords() ([]*verifiedRecord, error) {
 }
 
 // writeRecords does not sync the directory: the previous version of the file is as useful as the new one.
-func (f *addressBookFile) writeRecords(records []*p2ppb.AddressRecord) error {
-	content := chain.MustMarshal(&p2ppb.AddressBookFile{Version: addressBookVersion, Records: records})
+func (f *addressBookFile) writeRecords(stored *p2ppb.AddressBookFile) error {
+	stored.Version = addressBookVersion
+	content := chain.MustMarshal(stored)
 	if bytes.Equal(content, f.content) {
 		return nil
 	}
@@ -89,40 +87,22 @@ func (h *Host) loadAddressBook() {
 	if h.bookFile.path == "" {
 		return
 	}
-	records, err := h.loadRecords()
+	stored, err := h.bookFile.readRecords()
+	if err == nil {
+		err = h.topology.loadAddresses(stored)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.logger.Warn("the address book is unreadable: delete it and restart to store peer addresses again",
 			"path", h.bookFile.path, "error", err)
 		h.bookFile.path = ""
 	}
-	for _, record := range records {
-		h.book.addRecord(record)
-		// The sequence is a wall clock, so a wrong one must not outlast a restart.
-		h.book.getOrInsert(record.ID).sequence = 0
-	}
-}
-
-// takeUnsavedRecords returns the best ranked records except that of ownID, or nil if none is new.
-func (b *addressBook) takeUnsavedRecords(ownID ID) (records []*p2ppb.AddressRecord) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !b.hasUnsavedRecords {
-		return nil
-	}
-	b.hasUnsavedRecords = false
-	for _, entry := range b.rankEntries() {
-		if entry.record != nil && entry.ID != ownID && len(records) < maxStoredAddresses {
-			records = append(records, entry.record)
-		}
-	}
-	return records
 }
 
 func (h *Host) persistAddressBook(ctx context.Context) {
 	for isRunning := h.bookFile.path != ""; isRunning; {
 		isRunning = platform.Sleep(ctx, saveInterval+2*h.overload.GetDelay())
-		if records := h.book.takeUnsavedRecords(h.id); records != nil {
-			if err := h.bookFile.writeRecords(records); err != nil {
+		if stored := h.topology.takeUnsavedAddresses(); stored != nil {
+			if err := h.bookFile.writeRecords(stored); err != nil {
 				h.logger.Warn("cannot store the address book", "path", h.bookFile.path, "error", err)
 			}
 		}

@@ -41,47 +41,35 @@ func (h *Host) admit(conn *connection) bool {
 		conn.sendControl(&p2ppb.Control{HasIdentityConflict: true})
 		conn.refuse(refusal)
 		return false
+	case errors.Is(refusal, errDeclined):
+		h.topology.decline(conn)
+		return false
 	case refusal != nil:
 		conn.refuse(refusal)
 		return false
 	case evicted != nil:
-		evicted.refuse(h.newPeerLimitError())
-	case existing != nil:
+		h.topology.decline(evicted)
+	}
+	if existing != nil {
 		existing.close(errReplaced)
 		h.notifyObservers(existing, false)
 	}
-	if conn.record != nil {
-		h.book.addRecord(conn.record)
-	}
-	h.book.recordResult(conn.ID, nil)
-	if announcement := h.announcement.Load(); announcement != nil {
-		conn.send(h.channels[controlChannel], *announcement)
-	}
+	h.topology.addPeer(conn)
 	h.notifyObservers(conn, true)
 	return true
 }
 
 // checkAdmission returns why conn is refused, or else a connection that must make room for it, if any.
 func (h *Host) checkAdmission(conn, existing *connection) (evicted *connection, refusal error) {
-	if bannedAt, isBanned := h.bans.Peek(conn.ID); isBanned && time.Since(bannedAt) < banDuration {
-		return nil, fmt.Errorf("node sent invalid data less than %v ago", banDuration)
+	if bannedAt, isBanned := h.bans.Peek(conn.ID); isBanned && time.Since(bannedAt) < h.limits.banDuration {
+		return nil, fmt.Errorf("node sent invalid data less than %v ago", h.limits.banDuration)
 	}
 	if existing != nil {
-		return nil, h.checkReplacement(conn, existing)
-	}
-	if conn.Outbound || h.persistentPeers[conn.ID] || len(h.connections) < h.maxPeers {
-		return nil, nil
-	}
-	// Node keys are free, so idle strangers must not keep validators out.
-	if h.isValidatorNode(conn) && len(h.byValidator[conn.Validator]) < maxRankedNodes {
-		for _, other := range h.sorted {
-			isProtected := h.isValidatorNode(other) && len(h.byValidator[other.Validator]) <= maxRankedNodes
-			if !isProtected && !other.Outbound && !h.persistentPeers[other.ID] && !other.isClosed() {
-				return other, nil
-			}
+		if refusal = h.checkReplacement(conn, existing); refusal != nil {
+			return nil, refusal
 		}
 	}
-	return nil, h.newPeerLimitError()
+	return h.topology.admit(conn, existing != nil)
 }
 
 func (h *Host) isValidatorNode(conn *connection) bool {
@@ -125,17 +113,12 @@ func (h *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) {
 	h.cachedPeers.Store(nil)
 	h.mutex.Unlock()
 	h.logger.Debug("peer disconnected", "peer", conn.ID, "reason", conn.reason)
-	if errors.Is(conn.reason, errSilent) || errors.Is(conn.reason, errRefused) {
-		h.book.recordResult(conn.ID, conn.reason)
-	}
+	h.topology.removePeer(conn)
 	h.notifyObservers(conn, false)
 }
 
 func (h *Host) notifyObservers(conn *connection, connected bool) {
-	// A relay sees every node come and go, and few of them change its relay set.
-	if h.mayChangeRelays(conn) && h.updateRelays() || len(h.Relays()) < int(h.relayCount.Load()) {
-		h.wakeMaintenance()
-	}
+	h.topology.handlePeerChange(conn)
 	for _, observer := range h.peerObservers {
 		observer(conn.Peer, connected)
 	}

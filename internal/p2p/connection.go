@@ -52,6 +52,9 @@ type connection struct {
 	record *verifiedRecord
 	// appointment is set if IsGuarded.
 	appointment *p2ppb.Appointment
+	// credential is the peer's, and sentCredential the last that it was sent. Both require the host's admissionMutex.
+	credential     *credential
+	sentCredential []byte
 	// guardedValidators are those whose sentry the peer is. It requires the host's mutex.
 	guardedValidators []chain.Address
 	// displacedIncarnations are earlier processes with the peer's key whose connections were replaced.
@@ -113,9 +116,14 @@ func (c *connection) close(reason error) {
 
 // refuse ends the connection after the write goroutine has sent reason to the peer.
 func (c *connection) refuse(reason error) {
+	text := reason.Error()
+	c.closeAfter(&p2ppb.Control{Refusal: text[:min(len(text), maxRefusalBytes)]}, reason)
+}
+
+// closeAfter ends the connection after the write goroutine has sent control.
+func (c *connection) closeAfter(control *p2ppb.Control, reason error) {
 	c.closeOnce.Do(func() {
-		text := reason.Error()
-		c.sendControl(&p2ppb.Control{Refusal: text[:min(len(text), maxRefusalBytes)]})
+		c.sendControl(control)
 		c.reason = reason
 		close(c.closed)
 		time.AfterFunc(refusalTimeout, func() { c.close(reason) })

@@ -4,6 +4,7 @@
 // The topology is not a full mesh. The reachable nodes of the largest validators are the relays, and
 // every node keeps a connection to each relay. Any two nodes are then two hops apart, over as many
 // disjoint paths as there are relays. The other nodes also connect to a few neighbors in their region.
+// Options.IsMesh selects the topology of package overlay instead.
 package p2p
 
 import (
@@ -29,12 +30,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/overload"
 )
 
-const (
-	// A peer that sent invalid data is refused for banDuration. Node keys are free, so a longer ban
-	// would stop no attacker, and would prolong the effect of a faulty but honest peer.
-	banDuration    = 5 * time.Second
-	maxBannedPeers = 1024
-)
+const maxBannedPeers = 1024
 
 var (
 	errReplaced  = errors.New("replaced by a newer connection")
@@ -54,6 +50,12 @@ type Options struct {
 	Moniker     string
 	// Endorsement, if set, proves to peers which validator this node votes for.
 	Endorsement *chain.Endorsement
+	// FurtherEndorsements are those of the node's other keys. In a mesh, their power adds to its rank.
+	FurtherEndorsements []*chain.Endorsement
+	// IsMesh replaces relays and neighbors with a mesh in which no node has more than about 40 peers, where a relay has
+	// one per node. It is off because gossip and the mempool need relays. Turn it on, on all nodes of a network, for
+	// protocols of package mesh. See journal/mesh-topology.md.
+	IsMesh bool
 	// AddressBookPath, if set, is the file that keeps the learned addresses across restarts.
 	AddressBookPath string
 	// Validators, if set, applies until SetValidators is called.
@@ -74,8 +76,6 @@ type Host struct {
 	// isGuarded is set in sentry mode, in which the persistent peers are the node's sentries and its only peers.
 	isGuarded            bool
 	verifiedEndorsements *lru.Cache[string, chain.Address]
-	// announcement is the encoded Control that lists this node's appointments as a sentry, or nil.
-	announcement atomic.Pointer[[]byte]
 	// identityConflict is the last report that another process uses this node's key.
 	identityConflict atomic.Pointer[identityConflict]
 
@@ -96,9 +96,8 @@ type Host struct {
 	overload    *overload.Monitor
 	queueDelays queueDelayMeter
 
-	pacer         *pacer
-	nearestPeers  atomic.Pointer[[]*connection]
-	preferredHops atomic.Pointer[[]ID]
+	pacer        *pacer
+	nearestPeers atomic.Pointer[[]*connection]
 
 	// admissionMutex orders the changes of connections with their notifications.
 	admissionMutex sync.Mutex
@@ -110,24 +109,13 @@ type Host struct {
 	handshakeSemaphore chan struct{}
 	handshakes         handshakeTable
 
-	book            addressBook
-	changed         chan struct{}
-	exchangeDigest  atomic.Uint64
-	hasExchangeNews atomic.Bool
-	isJoining       atomic.Bool
-	// exchangeAnswer is nil until the first request after a tick.
-	exchangeAnswer atomic.Pointer[exchangeAnswer]
-
-	validators       atomic.Pointer[chain.ValidatorSet]
-	ticksSinceHeight atomic.Int64
-	relayCount       atomic.Int32
-	relaysMutex      sync.Mutex
-	// maxRelayValidatorIndex belongs to the relay with the least stake. It requires relaysMutex.
-	maxRelayValidatorIndex int
-	// relayCandidates and rankedBy are the inputs from which relays was computed. They require relaysMutex.
-	relayCandidates []*verifiedRecord
-	rankedBy        *chain.ValidatorSet
-	relays          atomic.Pointer[[]ID]
+	validators atomic.Pointer[chain.ValidatorSet]
+	// changed wakes the goroutine that maintains the topology.
+	changed  chan struct{}
+	topology topology
+	limits   topologyLimits
+	credentialState
+	relayState
 }
 
 // New validates the configuration and binds the listener.
@@ -159,9 +147,12 @@ func New(options Options) (*Host, error) {
 	host.verifiedEndorsements, _ = lru.New[string, chain.Address](maxCachedEndorsements)
 	host.bans, _ = simplelru.NewLRU[ID, time.Time](maxBannedPeers, nil) // It fails only for a size below 1.
 	host.pacer = newPacer(host)
-	host.book.getValidators = host.validators.Load
-	host.book.seedDialedAt = host.startedAt
-	if host.relayCount.Store(MinRelayCount); options.Validators != nil {
+	if options.IsMesh {
+		host.topology, host.limits = newMeshTopology(host), meshLimits
+	} else {
+		host.topology, host.limits = newRelayTopology(host), relayLimits
+	}
+	if options.Validators != nil {
 		host.SetValidators(options.Validators)
 	}
 	host.Register(controlChannel, controlLimits, nil)
@@ -169,7 +160,7 @@ func New(options Options) (*Host, error) {
 	host.addConfiguredPeers(options.PersistentPeers, true)
 	var err error
 	host.validator, err = host.VerifyEndorsement(host.id, host.endorsement)
-	if err != nil {
+	if err = errors.Join(err, host.initializeCredential(options)); err != nil {
 		return nil, fmt.Errorf("signer credential: %w", err)
 	}
 	if !host.isGuarded {
@@ -189,16 +180,15 @@ func New(options Options) (*Host, error) {
 		if host.record, err = host.verifyRecord(host.hello.Record); err != nil {
 			return nil, errors.Join(err, host.listener.Close())
 		}
-		host.book.addRecord(host.record)
 	}
-	host.updateRelays()
+	host.topology.initialize()
 	return host, nil
 }
 
 func (h *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
 	for _, address := range addresses {
 		if id, hostPort, _ := ParseAddress(address); id != h.id { // Config.Validate has parsed it.
-			h.book.addConfigured(id, hostPort, isPersistent)
+			h.topology.addConfigured(id, hostPort, isPersistent)
 			h.persistentPeers[id] = isPersistent
 		}
 	}
@@ -254,7 +244,7 @@ func (h *Host) logHandshakeFailure(err error) {
 func (h *Host) Run(ctx context.Context) error {
 	defer h.goroutines.Wait()
 	context.AfterFunc(ctx, func() { _ = h.listener.Close() })
-	h.goroutines.Go(func() { h.maintainTopology(ctx) })
+	h.goroutines.Go(func() { h.topology.maintain(ctx) })
 	h.goroutines.Go(func() { h.persistAddressBook(ctx) })
 	for ctx.Err() == nil {
 		socket, err := h.listener.Accept()

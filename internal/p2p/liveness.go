@@ -72,7 +72,7 @@ func (c *connection) sendPing(now time.Duration) {
 // checkLiveness advances the connection by one tick.
 func (c *connection) checkLiveness(isChainLive bool) {
 	c.ageTicks++
-	quietLimit, timeout := quietTicks*(2*c.intervalScale-1), c.scaleLimit(timeoutTicks)
+	quietLimit, timeout := c.host.limits.quietTicks*(2*c.intervalScale-1), c.scaleLimit(timeoutTicks)
 	if isChainLive && c.intervalScale > 1 {
 		quietLimit = liveQuietTicks + int32(c.ID[0]^c.host.id[0])%liveQuietTicks
 	}
@@ -109,8 +109,6 @@ func (c *connection) handleControl(payload []byte) error {
 		c.close(errRefused)
 	case control.HasIdentityConflict:
 		c.host.reportIdentityConflict(c)
-	case control.Appointments != nil:
-		return c.host.acceptAppointments(c, control.Appointments.Appointments)
 	case control.Ping != 0:
 		c.sendControl(&p2ppb.Control{Pong: control.Ping, PongClock: int64(c.host.getUptime())})
 	case control.Pong != 0:
@@ -126,14 +124,8 @@ func (c *connection) handleControl(payload []byte) error {
 			peer: c.ID, sentAt: time.Duration(control.Pong), arrivedAt: time.Duration(control.PongClock), answeredAt: now,
 			minRoundTrip: c.getDistance(),
 		})
-	case control.NeighborRequest != 0:
-		c.host.answerNeighborRequest(c, control.NeighborRequest)
-	case len(control.Neighbors) > 0:
-		return c.host.acceptNeighbors(c, control.Neighbors)
-	case control.ExchangeRequest != nil:
-		c.host.answerExchange(c, control.ExchangeRequest)
-	case control.ExchangeResponse != nil:
-		return c.host.acceptExchange(c, control.ExchangeResponse)
+	default:
+		return c.host.topology.handleControl(c, &control)
 	}
 	return nil
 }

@@ -39,7 +39,9 @@ type Hello struct {
 	// An encoded chain.Endorsement, for a validator's node that has no record.
 	Endorsement []byte `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// Appoints the receiver as the sender's sentry.
-	Appointment   *Appointment `protobuf:"bytes,11,opt,name=appointment,proto3" json:"appointment,omitempty"`
+	Appointment *Appointment `protobuf:"bytes,11,opt,name=appointment,proto3" json:"appointment,omitempty"`
+	// An encoded Credential. Only in a mesh.
+	Credential    []byte `protobuf:"bytes,12,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,122 @@ func (x *Hello) GetAppointment() *Appointment {
 	return nil
 }
 
+func (x *Hello) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+// Credential proves the keys by whose summed power a node ranks in a mesh. It says nothing about their votes.
+type Credential struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grants        []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credential) Reset() {
+	*x = Credential{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credential) ProtoMessage() {}
+
+func (x *Credential) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credential.ProtoReflect.Descriptor instead.
+func (*Credential) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Credential) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// Grant proves the keys that have endorsed one signer credential.
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded chain.Endorsement.
+	Endorsement []byte `protobuf:"bytes,1,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// For each further consensus key, the key (32 bytes) and its signature of the same signer credential (64 bytes).
+	FurtherKeys []byte `protobuf:"bytes,2,opt,name=further_keys,json=furtherKeys,proto3" json:"further_keys,omitempty"`
+	// Empty if the endorsed node presents the grant. For its sentry, its ID and its signature of the sentry's ID.
+	Appointment   []byte `protobuf:"bytes,3,opt,name=appointment,proto3" json:"appointment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Grant) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *Grant) GetFurtherKeys() []byte {
+	if x != nil {
+		return x.FurtherKeys
+	}
+	return nil
+}
+
+func (x *Grant) GetAppointment() []byte {
+	if x != nil {
+		return x.Appointment
+	}
+	return nil
+}
+
 // Appointment is a validator node's signed statement that another node is its sentry.
 type Appointment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -157,7 +275,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +287,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +300,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{1}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Appointment) GetNode() []byte {
@@ -215,7 +333,7 @@ type Appointments struct {
 
 func (x *Appointments) Reset() {
 	*x = Appointments{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +345,7 @@ func (x *Appointments) String() string {
 func (*Appointments) ProtoMessage() {}
 
 func (x *Appointments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +358,7 @@ func (x *Appointments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointments.ProtoReflect.Descriptor instead.
 func (*Appointments) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{2}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Appointments) GetAppointments() []*Appointment {
@@ -267,7 +385,7 @@ type AddressRecord struct {
 
 func (x *AddressRecord) Reset() {
 	*x = AddressRecord{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +397,7 @@ func (x *AddressRecord) String() string {
 func (*AddressRecord) ProtoMessage() {}
 
 func (x *AddressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +410,7 @@ func (x *AddressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressRecord.ProtoReflect.Descriptor instead.
 func (*AddressRecord) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{3}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AddressRecord) GetId() []byte {
@@ -330,6 +448,105 @@ func (x *AddressRecord) GetEndorsement() []byte {
 	return nil
 }
 
+// Referral is an address as a mesh passes it on.
+type Referral struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *AddressRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// An encoded Credential with the node's first key only.
+	Credential    []byte `protobuf:"bytes,2,opt,name=credential,proto3" json:"credential,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Referral) Reset() {
+	*x = Referral{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Referral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Referral) ProtoMessage() {}
+
+func (x *Referral) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Referral.ProtoReflect.Descriptor instead.
+func (*Referral) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Referral) GetRecord() *AddressRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Referral) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+type Referrals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an encoded Referral.
+	Referrals     [][]byte `protobuf:"bytes,1,rep,name=referrals,proto3" json:"referrals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Referrals) Reset() {
+	*x = Referrals{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Referrals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Referrals) ProtoMessage() {}
+
+func (x *Referrals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Referrals.ProtoReflect.Descriptor instead.
+func (*Referrals) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Referrals) GetReferrals() [][]byte {
+	if x != nil {
+		return x.Referrals
+	}
+	return nil
+}
+
 // Control is the message of channel 0.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -349,13 +566,19 @@ type Control struct {
 	// Asks for nodes near the receiver in the columns whose bits are set. They come as neighbors.
 	NeighborRequest uint32           `protobuf:"varint,9,opt,name=neighbor_request,json=neighborRequest,proto3" json:"neighbor_request,omitempty"`
 	Neighbors       []*AddressRecord `protobuf:"bytes,10,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields occur only in a mesh. referrals answers exchange_request, or accompanies is_declined.
+	Referrals *Referrals `protobuf:"bytes,11,opt,name=referrals,proto3" json:"referrals,omitempty"`
+	// The sender closes the connection because it has no slot for the receiver.
+	IsDeclined bool `protobuf:"varint,12,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	// Replaces the credential of the sender's Hello.
+	Credential    []byte `protobuf:"bytes,13,opt,name=credential,proto3,oneof" json:"credential,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +590,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +603,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Control) GetPing() int64 {
@@ -453,6 +676,27 @@ func (x *Control) GetNeighbors() []*AddressRecord {
 	return nil
 }
 
+func (x *Control) GetReferrals() *Referrals {
+	if x != nil {
+		return x.Referrals
+	}
+	return nil
+}
+
+func (x *Control) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
+}
+
+func (x *Control) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
 type ExchangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of the last response. A peer whose response would be the same sends none.
@@ -463,7 +707,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +719,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +732,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{5}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExchangeRequest) GetKnownDigest() uint64 {
@@ -508,7 +752,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +764,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +777,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{6}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExchangeResponse) GetDigest() uint64 {
@@ -552,16 +796,18 @@ func (x *ExchangeResponse) GetRecords() []*AddressRecord {
 
 // AddressBookFile is the stored form of the learned addresses.
 type AddressBookFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Records       []*AddressRecord       `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Records []*AddressRecord       `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// Each is an encoded Referral. Only a mesh writes and reads them.
+	Referrals     [][]byte `protobuf:"bytes,3,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddressBookFile) Reset() {
 	*x = AddressBookFile{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +819,7 @@ func (x *AddressBookFile) String() string {
 func (*AddressBookFile) ProtoMessage() {}
 
 func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +832,7 @@ func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBookFile.ProtoReflect.Descriptor instead.
 func (*AddressBookFile) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{7}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddressBookFile) GetVersion() uint32 {
@@ -603,11 +849,18 @@ func (x *AddressBookFile) GetRecords() []*AddressRecord {
 	return nil
 }
 
+func (x *AddressBookFile) GetReferrals() [][]byte {
+	if x != nil {
+		return x.Referrals
+	}
+	return nil
+}
+
 var File_internal_p2p_p2ppb_p2p_proto protoreflect.FileDescriptor
 
 const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\x84\x03\n" +
+	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\xa4\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmax_version\x18\x01 \x01(\rR\n" +
 	"maxVersion\x12\x1f\n" +
@@ -621,7 +874,17 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\x0einterval_scale\x18\b \x01(\rR\rintervalScale\x12 \n" +
 	"\vendorsement\x18\n" +
 	" \x01(\fR\vendorsement\x12;\n" +
-	"\vappointment\x18\v \x01(\v2\x19.haltsafe.p2p.AppointmentR\vappointmentJ\x04\b\x04\x10\x05\"a\n" +
+	"\vappointment\x18\v \x01(\v2\x19.haltsafe.p2p.AppointmentR\vappointment\x12\x1e\n" +
+	"\n" +
+	"credential\x18\f \x01(\fR\n" +
+	"credentialJ\x04\b\x04\x10\x05\"9\n" +
+	"\n" +
+	"Credential\x12+\n" +
+	"\x06grants\x18\x01 \x03(\v2\x13.haltsafe.p2p.GrantR\x06grants\"n\n" +
+	"\x05Grant\x12 \n" +
+	"\vendorsement\x18\x01 \x01(\fR\vendorsement\x12!\n" +
+	"\ffurther_keys\x18\x02 \x01(\fR\vfurtherKeys\x12 \n" +
+	"\vappointment\x18\x03 \x01(\fR\vappointment\"a\n" +
 	"\vAppointment\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\fR\x04node\x12 \n" +
 	"\vendorsement\x18\x02 \x01(\fR\vendorsement\x12\x1c\n" +
@@ -633,7 +896,14 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12 \n" +
-	"\vendorsement\x18\x05 \x01(\fR\vendorsement\"\xdb\x03\n" +
+	"\vendorsement\x18\x05 \x01(\fR\vendorsement\"_\n" +
+	"\bReferral\x123\n" +
+	"\x06record\x18\x01 \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x02 \x01(\fR\n" +
+	"credential\")\n" +
+	"\tReferrals\x12\x1c\n" +
+	"\treferrals\x18\x01 \x03(\fR\treferrals\"\xe7\x04\n" +
 	"\aControl\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x03R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x03R\x04pong\x12\x18\n" +
@@ -646,15 +916,23 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"pong_clock\x18\b \x01(\x03R\tpongClock\x12)\n" +
 	"\x10neighbor_request\x18\t \x01(\rR\x0fneighborRequest\x129\n" +
 	"\tneighbors\x18\n" +
-	" \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\tneighbors\"4\n" +
+	" \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\tneighbors\x125\n" +
+	"\treferrals\x18\v \x01(\v2\x17.haltsafe.p2p.ReferralsR\treferrals\x12\x1f\n" +
+	"\vis_declined\x18\f \x01(\bR\n" +
+	"isDeclined\x12#\n" +
+	"\n" +
+	"credential\x18\r \x01(\fH\x00R\n" +
+	"credential\x88\x01\x01B\r\n" +
+	"\v_credential\"4\n" +
 	"\x0fExchangeRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"a\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x125\n" +
-	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecords\"b\n" +
+	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecords\"\x80\x01\n" +
 	"\x0fAddressBookFile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
-	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecordsB1Z/github.com/haltsafe/haltsafe/internal/p2p/p2ppbb\x06proto3"
+	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecords\x12\x1c\n" +
+	"\treferrals\x18\x03 \x03(\fR\treferralsB1Z/github.com/haltsafe/haltsafe/internal/p2p/p2ppbb\x06proto3"
 
 var (
 	file_internal_p2p_p2ppb_p2p_proto_rawDescOnce sync.Once
@@ -668,32 +946,39 @@ func file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP() []byte {
 	return file_internal_p2p_p2ppb_p2p_proto_rawDescData
 }
 
-var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_p2p_p2ppb_p2p_proto_goTypes = []any{
 	(*Hello)(nil),            // 0: haltsafe.p2p.Hello
-	(*Appointment)(nil),      // 1: haltsafe.p2p.Appointment
-	(*Appointments)(nil),     // 2: haltsafe.p2p.Appointments
-	(*AddressRecord)(nil),    // 3: haltsafe.p2p.AddressRecord
-	(*Control)(nil),          // 4: haltsafe.p2p.Control
-	(*ExchangeRequest)(nil),  // 5: haltsafe.p2p.ExchangeRequest
-	(*ExchangeResponse)(nil), // 6: haltsafe.p2p.ExchangeResponse
-	(*AddressBookFile)(nil),  // 7: haltsafe.p2p.AddressBookFile
+	(*Credential)(nil),       // 1: haltsafe.p2p.Credential
+	(*Grant)(nil),            // 2: haltsafe.p2p.Grant
+	(*Appointment)(nil),      // 3: haltsafe.p2p.Appointment
+	(*Appointments)(nil),     // 4: haltsafe.p2p.Appointments
+	(*AddressRecord)(nil),    // 5: haltsafe.p2p.AddressRecord
+	(*Referral)(nil),         // 6: haltsafe.p2p.Referral
+	(*Referrals)(nil),        // 7: haltsafe.p2p.Referrals
+	(*Control)(nil),          // 8: haltsafe.p2p.Control
+	(*ExchangeRequest)(nil),  // 9: haltsafe.p2p.ExchangeRequest
+	(*ExchangeResponse)(nil), // 10: haltsafe.p2p.ExchangeResponse
+	(*AddressBookFile)(nil),  // 11: haltsafe.p2p.AddressBookFile
 }
 var file_internal_p2p_p2ppb_p2p_proto_depIdxs = []int32{
-	3, // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
-	1, // 1: haltsafe.p2p.Hello.appointment:type_name -> haltsafe.p2p.Appointment
-	1, // 2: haltsafe.p2p.Appointments.appointments:type_name -> haltsafe.p2p.Appointment
-	5, // 3: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
-	6, // 4: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
-	2, // 5: haltsafe.p2p.Control.appointments:type_name -> haltsafe.p2p.Appointments
-	3, // 6: haltsafe.p2p.Control.neighbors:type_name -> haltsafe.p2p.AddressRecord
-	3, // 7: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
-	3, // 8: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
+	3,  // 1: haltsafe.p2p.Hello.appointment:type_name -> haltsafe.p2p.Appointment
+	2,  // 2: haltsafe.p2p.Credential.grants:type_name -> haltsafe.p2p.Grant
+	3,  // 3: haltsafe.p2p.Appointments.appointments:type_name -> haltsafe.p2p.Appointment
+	5,  // 4: haltsafe.p2p.Referral.record:type_name -> haltsafe.p2p.AddressRecord
+	9,  // 5: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
+	10, // 6: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
+	4,  // 7: haltsafe.p2p.Control.appointments:type_name -> haltsafe.p2p.Appointments
+	5,  // 8: haltsafe.p2p.Control.neighbors:type_name -> haltsafe.p2p.AddressRecord
+	7,  // 9: haltsafe.p2p.Control.referrals:type_name -> haltsafe.p2p.Referrals
+	5,  // 10: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
+	5,  // 11: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_p2p_p2ppb_p2p_proto_init() }
@@ -701,13 +986,14 @@ func file_internal_p2p_p2ppb_p2p_proto_init() {
 	if File_internal_p2p_p2ppb_p2p_proto != nil {
 		return
 	}
+	file_internal_p2p_p2ppb_p2p_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_p2p_p2ppb_p2p_proto_rawDesc), len(file_internal_p2p_p2ppb_p2p_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
