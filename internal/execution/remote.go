@@ -48,6 +48,9 @@ func DialApplication(ctx context.Context, address string, logger *slog.Logger) (
 				*connection = remoteConnection{client, address}
 				continue
 			}
+			// A new client's flush timer can fire, and then repeats every 20 ns until it is read or stopped.
+			// Stop ignores a client that has not started.
+			client.OnStop()
 			if attempt == 0 {
 				logger.Warn("waiting for the application", "proxy_app", address, "error", err)
 			}
