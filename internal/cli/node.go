@@ -98,6 +98,7 @@ func newNodeStartCommand() *cobra.Command {
 		if command.Flags().Changed("halt-height") {
 			config.HaltHeight = *haltHeight
 		}
+		node.ConfigureRuntime()
 		return node.RunWithConfig(command.Context(), *home, config, platform.NewProduction())
 	}
 	return command

@@ -43,9 +43,11 @@ type Server struct {
 	upgrader websocket.Upgrader
 
 	workers         *semaphore.Weighted
-	backgroundSlots *semaphore.Weighted
-	requestRate     *rate.Limiter
-	bufferedBytes   atomic.Int64
+	backgroundSlots chan struct{}
+	// backgroundHandoffs passes a slot, its worker and the end of its time slice to a waiting task.
+	backgroundHandoffs chan time.Time
+	requestRate        *rate.Limiter
+	bufferedBytes      atomic.Int64
 	// memoryRefusalCount counts the messages that MaxBufferedBytes had no room for.
 	memoryRefusalCount atomic.Int64
 	// handlersMutex is held shared by every running handler, so that Serve can wait for them.
@@ -57,8 +59,8 @@ func NewServer(methods map[string]Method, limits Limits, allowedOrigins []string
 	server := &Server{
 		methods: methods, limits: limits, logger: logger,
 		workers:         semaphore.NewWeighted(int64(limits.WorkerCount)),
-		backgroundSlots: semaphore.NewWeighted(int64(limits.WorkerCount)),
-		requestRate:     rate.NewLimiter(rate.Limit(limits.MaxRequestsPerSecond), max(1, limits.MaxRequestsPerSecond/10)),
+		backgroundSlots: make(chan struct{}, limits.WorkerCount), backgroundHandoffs: make(chan time.Time),
+		requestRate: rate.NewLimiter(rate.Limit(limits.MaxRequestsPerSecond), max(1, limits.MaxRequestsPerSecond/10)),
 	}
 	if len(allowedOrigins) > 0 {
 		server.origins = cors.New(cors.Options{AllowedOrigins: allowedOrigins})

@@ -37,33 +37,6 @@ type Limits struct {
 	WorkerCount int
 }
 
-func (s *Server) acquireWorker(ctx context.Context) error {
-	if s.workers.TryAcquire(1) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
-	defer cancel()
-	if s.workers.Acquire(ctx, 1) != nil {
-		return NewServerError("server is overloaded: no worker was free for %v", maxQueueTime)
-	}
-	return nil
-}
-
-// RunOnWorker runs work that no request triggered, such as encoding events, within the CPU limit. Only as many
-// such tasks as there are workers compete with requests, however many are due.
-func (s *Server) RunOnWorker(ctx context.Context, name string, work func() error) (err error) {
-	if err := s.backgroundSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.backgroundSlots.Release(1)
-	if err := s.workers.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.workers.Release(1)
-	defer s.recoverPanic(name, &err)
-	return work()
-}
-
 // waitForRateLimit delays before it refuses: a refusal costs as much CPU as a cheap answer, and a
 // flooding client would repeat it at once.
 func (s *Server) waitForRateLimit(ctx context.Context) error {

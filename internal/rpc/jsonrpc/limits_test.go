@@ -118,6 +118,41 @@ func TestRequestOvertakesDueSubscriptions(t *testing.T) {
 	})
 }
 
+func TestShortSubscriptionsShareOneTurnBetweenLongRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestDuration = 100 * time.Millisecond
+		limits := testLimits
+		limits.WorkerCount = 1
+		server := newTestServer(limits)
+		server.methods["scan"] = NewMethod(func(*Call, struct{}) (struct{}, error) {
+			time.Sleep(requestDuration)
+			return struct{}{}, nil
+		})
+		var scanners, subscriptions sync.WaitGroup
+		defer scanners.Wait()
+		for range 2 {
+			scanners.Go(func() {
+				for range 30 {
+					sendRequest(server, "/scan", "")
+				}
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		for range 40 {
+			subscriptions.Go(func() {
+				_ = server.RunOnWorker(t.Context(), "subscribe", func() error {
+					time.Sleep(100 * time.Microsecond)
+					return nil
+				})
+			})
+		}
+		subscriptions.Wait()
+		require.Greater(t, time.Since(start), requestDuration)
+		require.Less(t, time.Since(start), 3*requestDuration)
+	})
+}
+
 func TestConnectionIsBusyUntilItsReplyIsWritten(t *testing.T) {
 	limits := testLimits
 	limits.MaxConnections, limits.MaxBufferedBytes = 1, 64<<20
