@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -53,7 +54,7 @@ type Loop struct {
 func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
 	loop := &Loop{
 		host: host, startedAt: time.Now(), events: newQueue(), jobs: newQueue(), validators: validators,
-		connections: map[mesh.NodeID]p2p.Peer{}, sampledCPU: virtual.ReadCPUTime(),
+		connections: map[mesh.NodeID]p2p.Peer{}, sampledCPU: readCPUTime(),
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -122,22 +123,15 @@ func (l *Loop) handlePeerChange(peer p2p.Peer, isConnected bool) {
 
 func (l *Loop) describeLink(peer p2p.Peer) mesh.Link {
 	return mesh.Link{
-		ID: mesh.NodeID(peer.ID), Power: l.getValidatorPower(peer.Validator),
+		ID: mesh.NodeID(peer.ID), Power: l.host.GetPeerPower(peer.ID),
 		RoundTrip: l.host.EstimateRoundTrip(peer.ID), IsGuarded: peer.IsGuarded,
 	}
 }
 
-func (l *Loop) getValidatorPower(validator chain.Address) int64 {
-	if index, found := l.validators.IndexOf(validator); found {
-		return l.validators.At(index).Power
-	}
-	return 0
-}
-
 func (l *Loop) sampleHost() {
 	self := &l.Mesh.Self
-	self.Power, self.TotalPower = l.getValidatorPower(l.host.GetValidator()), l.validators.TotalPower()
-	self.Credential, self.IsPublic, self.UplinkRate = l.host.GetEndorsement(), !l.host.IsGuarded(), l.host.GetUplinkRate()
+	self.Power, self.TotalPower = l.host.GetPower(), l.validators.TotalPower()
+	self.Credential, self.IsPublic, self.UplinkRate = l.host.GetCredential(), l.host.IsPublic(), l.host.GetUplinkRate()
 	for _, peer := range l.Mesh.GetPeers() {
 		peer.Link = l.describeLink(l.connections[peer.ID])
 	}
@@ -145,16 +139,27 @@ func (l *Loop) sampleHost() {
 }
 
 func (l *Loop) sampleLoad() {
-	cpuTime, seconds := virtual.ReadCPUTime(), (l.Mesh.Now() - l.sampledAt).Seconds()
+	cpuTime, seconds := readCPUTime(), (l.Mesh.Now() - l.sampledAt).Seconds()
 	cpuSeconds := (cpuTime - l.sampledCPU).Seconds() / float64(virtual.GetThreadCount())
 	l.Mesh.Self.Load = min(max(cpuSeconds, float64(l.sentBytes)/l.Mesh.Self.UplinkRate)/seconds, 1)
 	l.sampledAt, l.sampledCPU, l.sentBytes = l.Mesh.Now(), cpuTime, 0
+}
+
+func readCPUTime() time.Duration {
+	if virtual.IsEnabled {
+		return virtual.GetChargedTime()
+	}
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // driver implements mesh.Driver.
 type driver struct{ *Loop }
 
 func (d driver) SendPacket(to mesh.NodeID, packet []byte) {
+	// This stands for two copies: into the packet, and into the store of its receiver.
+	virtual.Charge(virtual.MeshEvent, len(packet)>>12)
 	d.sentBytes += len(packet)
 	d.host.SendOrClose(d.connections[to], packetChannel, packet)
 }
@@ -175,6 +180,5 @@ func (driver) VerifySignature(signer mesh.NodeID, signBytes []byte, signature ch
 }
 
 func (d driver) ResolvePower(node mesh.NodeID, credential []byte) (int64, error) {
-	validator, err := d.host.VerifyEndorsement(p2p.ID(node), credential)
-	return d.getValidatorPower(validator), err
+	return d.host.ResolvePower(p2p.ID(node), credential)
 }

@@ -29,7 +29,7 @@ var workKinds = [WorkKindCount]workKind{
 	UnhintedSignature:   {"unhinted_signature", 18_500},
 	Handshake:           {"handshake", 600_000},
 	MeshEvent:           {"mesh_event", 4_000},
-	LaneEntry:           {"lane_entry", 1_000},
+	LaneEntry:           {"lane_entry", 2_000},
 }
 
 type workKind struct {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"net"
 	"runtime"
+	"time"
 )
 
 // IsEnabled is false in a production build, so the compiler removes the code that depends on it.
@@ -49,3 +50,6 @@ func ChargeTransfer(_, _, _ int) {}
 
 // CloneReadOnly is bytes.Clone.
 func CloneReadOnly(data []byte) []byte { return bytes.Clone(data) }
+
+// GetChargedTime is zero in a production build.
+func GetChargedTime() time.Duration { return 0 }

@@ -118,3 +118,11 @@ func ChargeTransfer(sentBytes, receivedBytes, packetCount int) {
 		process.addWork(Packet, costs[Packet]*time.Duration(packetCount))+
 		process.addWork(SocketKilobyte, costs[SocketKilobyte]*time.Duration(sentBytes+receivedBytes)>>10))
 }
+
+// GetChargedTime returns the CPU time of the calling goroutine's Process, or zero outside of one.
+func GetChargedTime() time.Duration {
+	if process := getGoroutineState().process; process != nil {
+		return SumUsage(process).CPU
+	}
+	return 0
+}
