@@ -2,6 +2,7 @@ package home
 
 import (
 	"errors"
+	"os"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -104,6 +105,20 @@ func (h *Home) Merge(update Update) (bool, error) {
 	h.registry.Store(merged)
 	hasNewDocument, err := h.storeSignedRegistry(update.Signed)
 	return wasReloaded || hasNewKeys || hasNewEntries || hasNewDocument, errors.Join(err, h.deleteRemovedKeys(merged))
+}
+
+// RewriteRegistry stores the registry file's own content again, which shows whether the disk accepts writes.
+func (h *Home) RewriteRegistry() error {
+	unlock, err := h.lockConfiguration()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	content, err := os.ReadFile(h.Join(RegistryFile))
+	if err != nil {
+		return err
+	}
+	return configfile.WriteFile(h.Join(RegistryFile), content, 0o600)
 }
 
 func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {

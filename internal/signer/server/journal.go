@@ -51,6 +51,7 @@ func (s *server) runJournalWriter(ctx context.Context) {
 			}
 		}
 		s.flushJournal()
+		s.retryRegistryWrite()
 	}
 }
 

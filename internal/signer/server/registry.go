@@ -102,6 +102,16 @@ func (s *server) receiveUpdate(ctx context.Context, update home.Update) error {
 	return errors.Join(waitForDisk(ctx, results, s.registryWrite.getPendingWrite))
 }
 
+// retryRegistryWrite ends the report of a failed write once the disk works, even if no further update arrives.
+func (s *server) retryRegistryWrite() {
+	if s.registryResult.getError() != "" {
+		s.registryMutex.Lock()
+		defer s.registryMutex.Unlock()
+		defer s.registryWrite.start(0)()
+		s.registryResult.store(s.home.RewriteRegistry())
+	}
+}
+
 // mergeUpdate stores and applies an update, and passes a change on to the peers.
 func (s *server) mergeUpdate(update home.Update) error {
 	s.registryMutex.Lock()
