@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"math"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/mesh"
@@ -20,8 +21,9 @@ const (
 	evictionThreshold = 1.2
 	// minLaneRate is the number of bytes per second that an idle lane counts for, so that its tree is balanced too.
 	minLaneRate = 4 << 10
-	// fullCost is the cost of a node that serves as much as it invites.
-	fullCost = 120 * time.Millisecond
+	// fullCost is the cost of a node that serves as much as it invites, and saturationCost that of a load of 1.
+	fullCost       = 80 * time.Millisecond
+	saturationCost = 500 * time.Millisecond
 	// A refused repair still gets up to maxRefusalBatchCount batches, from refusalUplinkShare of the uplink.
 	maxRefusalBatchCount = 8
 	refusalUplinkShare   = 0.1
@@ -39,6 +41,8 @@ type cursor struct {
 type budget struct {
 	// laneRate is the sum of getRate over all lanes, and servedRate that over all children.
 	laneRate, servedRate float64
+	// load is a moving average of mesh.Self.Load.
+	load float64
 	// refusalBytes is what refused repairs can still get in this maintenanceInterval.
 	refusalBytes float64
 }
@@ -56,7 +60,7 @@ func (t *Trees) sumRates() {
 // computeCapacity returns the number of bytes per second that the node can serve.
 func (t *Trees) computeCapacity() float64 {
 	capacity := maxUplinkShare * t.mesh.Self.UplinkRate
-	if t.mesh.Self.Load > maxLoad {
+	if t.budget.load > maxLoad {
 		return min(capacity, overloadedCopyCount*t.budget.laneRate)
 	}
 	return capacity
@@ -69,8 +73,12 @@ func (t *Trees) computeInvitedRate() float64 {
 }
 
 func (t *Trees) computeCost() time.Duration {
-	utilization := min(2, max(t.budget.servedRate/max(1, t.computeInvitedRate()), t.mesh.Self.Load))
-	return time.Duration(float64(fullCost) * utilization * utilization)
+	utilization := min(2, t.budget.servedRate/max(1, t.computeInvitedRate()))
+	return time.Duration(float64(fullCost)*utilization*utilization) + computeLoadCost(t.budget.load)
+}
+
+func computeLoadCost(load float64) time.Duration {
+	return time.Duration(float64(saturationCost) * math.Pow(load, 4))
 }
 
 // hasSlot reserves one child for each lane, so that no tree ends at a full node.
@@ -89,6 +97,7 @@ func (t *Trees) updateBudget(elapsed time.Duration) {
 		followed.unmeasuredBytes = 0
 	}
 	t.sumRates()
+	t.budget.load += (t.mesh.Self.Load - t.budget.load) / 3
 	allowance := refusalUplinkShare * t.mesh.Self.UplinkRate * maintenanceInterval.Seconds()
 	t.budget.refusalBytes = min(0, t.budget.refusalBytes) + allowance
 	for _, peer := range t.mesh.GetPeers() {

@@ -48,7 +48,7 @@ func (m *member) rewriteOffers(rewrite func(tip uint64) (uint64, time.Duration))
 		for _, followed := range m.lanes {
 			tip, age := rewrite(followed.getTip())
 			section = appendDuration(append(section, followed.alias, 1), age)
-			section = binary.AppendUvarint(binary.BigEndian.AppendUint16(section, math.MaxUint16), tip)
+			section = binary.AppendUvarint(append(binary.BigEndian.AppendUint16(section, math.MaxUint16), 0), tip)
 		}
 		return section
 	}

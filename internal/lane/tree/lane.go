@@ -79,6 +79,7 @@ func (t *Trees) appendBatch(followed *lane, appended *batch.Batch) {
 	t.store.addRecord(&record{appended, now, followed})
 	t.completeFetches(appended)
 	for _, other := range followed.edges {
+		other.maySkip = false
 		if other.awaitedTip == appended.Sequence {
 			other.addLead(now - other.awaitedSince + other.awaitedAge)
 		}
@@ -99,7 +100,12 @@ func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error
 		if sequence > followed.getTip() {
 			t.cancelSubscription(source, 0)
 		}
-		if held := followed.findRecord(sequence); held == nil || bytes.Equal(held.Encoded, encoded) {
+		held := followed.findRecord(sequence)
+		if held == nil {
+			return nil
+		}
+		if bytes.Equal(held.Encoded, encoded) {
+			t.decideRace(source, max(1, t.mesh.Now()-held.storedAt))
 			return nil
 		}
 	}
@@ -116,7 +122,8 @@ func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error
 	t.Counters.BatchBytes += int64(len(encoded))
 	t.Counters.DepthSum += int64(followed.path.hopCount)
 	t.appendBatch(followed, received)
-	t.recordDelivery(source)
+	source.peer.deliveredAt = t.mesh.Now()
+	t.decideRace(source, 0)
 	t.deliverBatch(followed, followed.path.hasLeftSite || t.isRemote(source.peer))
 	return nil
 }

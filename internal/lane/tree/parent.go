@@ -21,6 +21,8 @@ const (
 	answerTimeout = 400 * time.Millisecond
 	// raceMargin is the time for a candidate to send its backlog. After that and a round trip, the next batch decides.
 	raceMargin = 20 * time.Millisecond
+	// maxHandicap bounds the delay that a peer can gain by reporting a low load.
+	maxHandicap = 60 * time.Millisecond
 	// retryDelay is the time between the end of a subscription and a repair over the same edge. The other two apply
 	// to a repair at a suspect peer, and to a trial.
 	suspectRetryDelay = time.Second
@@ -36,6 +38,8 @@ const (
 type subscription struct {
 	// activeAt is the time of the request or of the last batch since, and endedAt is zero before the first end.
 	subscribedAt, activeAt, endedAt time.Duration
+	// raceStartedAt is the arrival of the first batch that the candidate can have sent without delay, or zero.
+	raceStartedAt time.Duration
 	// isRepair is set if the peer had claimed a batch after subscribedTip.
 	isRepair bool
 	// maySkip is set if the first batch need not follow the tip.
@@ -49,6 +53,11 @@ func (e *edge) isSource() bool { return e == e.lane.parent || e == e.lane.candid
 // requiresSkip reports whether the peer no longer retains the batch after this node's tip.
 func (e *edge) requiresSkip() bool { return e.lane.last != nil && e.expiredTip > e.lane.getTip() }
 
+// isIndependent reports whether the peer seems not to get its batches through this node.
+func (e *edge) isIndependent() bool {
+	return !e.isChild && (e.getLead()+e.peer.RoundTrip/2 >= 0 || e.tip > 0 && e.hopCount <= e.lane.path.hopCount)
+}
+
 func (e *edge) hasEndedWithin(period, now time.Duration) bool {
 	return e.endedAt != 0 && now < e.endedAt+period
 }
@@ -61,6 +70,12 @@ func (e *edge) computeCost() time.Duration {
 		laneCount++
 	}
 	return e.peer.cost + e.peer.RoundTrip*time.Duration(laneCount)/4
+}
+
+// computeHandicap returns how much later than the parent the peer may deliver, and still replace it. Otherwise a busy
+// node near the owner would never lose a child.
+func (e *edge) computeHandicap() time.Duration {
+	return min(maxHandicap, max(0, computeLoadCost(e.lane.parent.peer.Load)-computeLoadCost(e.peer.Load)))
 }
 
 // computeRepairTime returns when a repair may start over an edge that is ahead.
@@ -114,10 +129,9 @@ func (t *Trees) repairLane(followed *lane) {
 	case repairAt != mesh.Never:
 		followed.repairTimer.FireWithin(repairAt - now)
 	case followed.parent == nil && followed.candidate == nil:
-		// A peer that gets batches before this node does not get them from it.
 		if source := t.selectSource(followed, func(e *edge) bool {
 			return e.peer.IsUsable() && e.hasSlot && !e.hasEndedWithin(trialRetryDelay, now) && !e.requiresSkip() &&
-				e.getLead()+e.peer.RoundTrip/2 >= 0
+				e.isIndependent()
 		}); source != nil {
 			t.subscribeAt(source, false)
 		}
@@ -169,8 +183,9 @@ func (t *Trees) startTrials() {
 			parentCost := followed.parent.computeCost()
 			for _, other := range followed.edges {
 				gain := other.getLead() + parentCost - other.computeCost()
-				if gain > bestGain && other != followed.parent && other.hasSlot && !other.isChild && !other.requiresSkip() &&
-					other.getLead() > 0 && other.peer.IsUsable() && !other.peer.isSuspect(now) &&
+				if gain > bestGain && other != followed.parent && other.hasSlot && !other.requiresSkip() &&
+					other.isIndependent() && other.getLead()+other.computeHandicap() > 0 &&
+					other.peer.IsUsable() && !other.peer.isSuspect(now) &&
 					!other.hasEndedWithin(trialRetryDelay, now) {
 					best, bestGain = other, gain
 				}
@@ -238,33 +253,42 @@ func (t *Trees) handleRefusal(source *edge) {
 	}
 }
 
-// recordDelivery follows each new batch, and decides between the parent and the candidate.
-func (t *Trees) recordDelivery(source *edge) {
+// decideRace follows each batch from source, which arrived lag after the first copy. It keeps the parent or the
+// candidate.
+func (t *Trees) decideRace(source *edge, lag time.Duration) {
 	followed, now := source.lane, t.mesh.Now()
-	source.peer.deliveredAt = now
 	parent, candidate := followed.parent, followed.candidate
-	if candidate == nil {
+	if candidate == nil || parent == nil {
+		if source == candidate {
+			t.promoteCandidate(followed)
+		}
 		return
 	}
-	candidate.maySkip = false
-	isDecisive := now >= candidate.subscribedAt+candidate.peer.RoundTrip+raceMargin
-	switch {
-	case source == candidate && (parent == nil || isDecisive):
-		if parent != nil {
-			t.Counters.SwitchCount++
-			t.cancelSubscription(parent, 0)
-		}
-		followed.parent, followed.candidate = candidate, nil
-		// The leads were measured against the former parent.
-		gain := max(0, candidate.getLead())
-		for _, other := range followed.edges {
-			other.leads = [2]time.Duration{other.leads[0] - gain, other.leads[1] - gain}
-		}
-	case source == parent && isDecisive:
+	if now-lag < candidate.subscribedAt+candidate.peer.RoundTrip+raceMargin {
+		return
+	}
+	if candidate.raceStartedAt == 0 {
+		candidate.raceStartedAt = now - lag
+	}
+	handicap := candidate.computeHandicap()
+	if source == candidate && lag <= handicap {
+		t.Counters.SwitchCount++
+		t.cancelSubscription(parent, 0)
+		t.promoteCandidate(followed)
+	} else if now-candidate.raceStartedAt >= handicap {
 		if !candidate.isRepair || candidate.isClaimOpen {
 			candidate.peer.addPenalty(failurePenalty, now)
 		}
 		t.cancelSubscription(candidate, 0)
+	}
+}
+
+func (t *Trees) promoteCandidate(followed *lane) {
+	followed.parent, followed.candidate = followed.candidate, nil
+	// The leads were measured against the former parent.
+	gain := max(0, followed.parent.getLead())
+	for _, other := range followed.edges {
+		other.leads = [2]time.Duration{other.leads[0] - gain, other.leads[1] - gain}
 	}
 }
 

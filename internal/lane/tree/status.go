@@ -11,10 +11,11 @@ import (
 )
 
 // A status section is the sender's cost (a duration), and then for each lane: its alias (1 byte), hasSlot (1 byte), the
-// time since the tip arrived (a duration), the number of retained batches (2 bytes) and the tip (a uvarint).
+// time since the tip arrived (a duration), the number of retained batches (2 bytes), the tip's hop count (1 byte) and
+// the tip (a uvarint).
 const (
 	statusHeaderBytes = 2
-	offerFixedBytes   = 6
+	offerFixedBytes   = 7
 	// maxLead bounds the absolute value of a lead.
 	maxLead = time.Second
 )
@@ -24,6 +25,7 @@ type offer struct {
 	// The peer retains the batches after expiredTip, up to tip.
 	expiredTip, tip uint64
 	hasSlot         bool
+	hopCount        byte
 	// advancedAt is the time of the announcement, or of the last status that raised tip.
 	advancedAt time.Duration
 	// awaitedTip is the first tip that the peer has reported and this node lacks, or zero. That report arrived at
@@ -51,7 +53,7 @@ func (t *Trees) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
 		buffer = append(buffer, followed.alias, encodeBool(to.IsGuarded || t.hasSlot(followed)))
 		buffer = appendDuration(buffer, t.mesh.Now()-followed.advancedAt)
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(len(followed.records), math.MaxUint16)))
-		buffer = binary.AppendUvarint(buffer, followed.getTip())
+		buffer = binary.AppendUvarint(append(buffer, followed.path.hopCount), followed.getTip())
 	}
 	return buffer
 }
@@ -75,7 +77,7 @@ func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
 		if hasAdvanced {
 			source.advancedAt = t.mesh.Now()
 		}
-		source.hasSlot, source.tip = offers[1] != 0, tip
+		source.hasSlot, source.hopCount, source.tip = offers[1] != 0, offers[6], tip
 		source.expiredTip = tip - min(tip, uint64(binary.BigEndian.Uint16(offers[4:])))
 		if source.lane != nil {
 			t.compareTips(source, decodeDuration(offers[2:]), hasAdvanced)
