@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
@@ -101,6 +102,7 @@ func (t *Trees) removeEdge(removed *edge) {
 		t.cancelSubscription(removed, lazyDelay)
 		t.removeChild(removed)
 		followed.edges = deleteElement(followed.edges, removed)
+		followed.earlyArrivals = slices.DeleteFunc(followed.earlyArrivals, removed.hasDelivered)
 		if followed.upstream == removed {
 			followed.upstream = nil
 		}

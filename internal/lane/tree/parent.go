@@ -21,6 +21,8 @@ const (
 	answerTimeout = 400 * time.Millisecond
 	// raceMargin is the time for a candidate to send its backlog. After that and a round trip, the next batch decides.
 	raceMargin = 20 * time.Millisecond
+	// lossyWindowBytes is about the congestion window of TCP at a packet loss of 1%.
+	lossyWindowBytes = 12 << 10
 	// maxHandicap bounds the delay that a peer can gain by reporting a low load.
 	maxHandicap = 60 * time.Millisecond
 	// retryDelay is the time between the end of a subscription and a repair over the same edge. The other two apply
@@ -37,13 +39,17 @@ const (
 // subscription is the state of this node's last request over an edge.
 type subscription struct {
 	// activeAt is the time of the request or of the last batch since, and endedAt is zero before the first end.
-	subscribedAt, activeAt, endedAt time.Duration
+	activeAt, endedAt time.Duration
 	// raceStartedAt is the arrival of the first batch that the candidate can have sent without delay, or zero.
 	raceStartedAt time.Duration
 	// isRepair is set if the peer had claimed a batch after subscribedTip.
 	isRepair bool
 	// maySkip is set if the first batch need not follow the tip.
 	maySkip bool
+	// omitsBacklog is set if the peer starts at its tip, while the parent delivers the batches before that.
+	omitsBacklog bool
+	// decisiveAt is the time from which a new batch decides the race.
+	decisiveAt time.Duration
 }
 
 func (n *neighbor) getAnswerTimeout() time.Duration { return 2*n.RoundTrip + answerTimeout }
@@ -111,7 +117,9 @@ func (t *Trees) repairLane(followed *lane) {
 			repairAt = min(repairAt, t.computeRepairTime(other))
 		}
 	}
-	if candidate := followed.candidate; candidate != nil && candidate.isRepair {
+	if candidate := followed.candidate; candidate != nil && candidate.hasEarlyArrival() {
+		repairAt = max(repairAt, followed.advancedAt+candidate.peer.getAnswerTimeout())
+	} else if candidate != nil && candidate.isRepair {
 		repairAt = max(repairAt, candidate.activeAt+candidate.peer.getAnswerTimeout())
 	}
 	switch {
@@ -198,6 +206,13 @@ func (t *Trees) startTrials() {
 	}
 }
 
+// shouldOmitBacklog reports whether the parent is late but still delivers, and a backlog could take long over e. With
+// packet loss, a distant connection carries little more than one lane, so it would never catch up.
+func (e *edge) shouldOmitBacklog(now time.Duration) bool {
+	return e.lane.parent != nil && now-e.lane.advancedAt < e.peer.getAnswerTimeout() &&
+		(!e.isRepair || e.getLead() > repairDelay/2) && e.lane.byteRate*e.peer.RoundTrip.Seconds() > lossyWindowBytes/2
+}
+
 // subscribeAt makes source the candidate of a lane that has none.
 func (t *Trees) subscribeAt(source *edge, isRepair bool) {
 	followed, now := source.lane, t.mesh.Now()
@@ -210,7 +225,11 @@ func (t *Trees) subscribeAt(source *edge, isRepair bool) {
 	followed.candidate = source
 	source.peer.sourceCount++
 	source.subscription = subscription{
-		subscribedAt: now, activeAt: now, isRepair: isRepair, maySkip: maxAge != 0,
+		activeAt: now, decisiveAt: now + source.peer.RoundTrip + raceMargin, isRepair: isRepair, maySkip: maxAge != 0,
+	}
+	if maxAge == 0 && source.shouldOmitBacklog(now) {
+		maxAge, source.omitsBacklog = time.Millisecond, true
+		source.decisiveAt += max(0, source.getLead())
 	}
 	request := binary.BigEndian.AppendUint64([]byte{kindSubscription, followed.alias}, followed.getTip())
 	t.sendMessage(source.peer.Peer, 0, appendDuration(append(request, encodeBool(isRepair)), maxAge))
@@ -241,6 +260,17 @@ func (t *Trees) cancelSubscription(source *edge, maxDelay time.Duration) {
 	followed.repairTimer.FireWithin(0)
 }
 
+// cancelBlockedSources ends the subscriptions whose omitted backlog does not arrive, so that a repair can request it.
+func (t *Trees) cancelBlockedSources() {
+	for _, followed := range t.lanes {
+		for _, early := range followed.earlyArrivals {
+			if source := early.source; source.omitsBacklog && t.mesh.Now()-followed.advancedAt > source.peer.getAnswerTimeout() {
+				t.cancelSubscription(source, 0)
+			}
+		}
+	}
+}
+
 func (t *Trees) handleRefusal(source *edge) {
 	source.isRefused = true
 	if source.isSource() {
@@ -264,7 +294,7 @@ func (t *Trees) decideRace(source *edge, lag time.Duration) {
 		}
 		return
 	}
-	if now-lag < candidate.subscribedAt+candidate.peer.RoundTrip+raceMargin {
+	if now-lag < candidate.decisiveAt || source != candidate && candidate.hasEarlyArrival() {
 		return
 	}
 	if candidate.raceStartedAt == 0 {

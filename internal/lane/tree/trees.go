@@ -166,6 +166,7 @@ func (t *Trees) runMaintenance() {
 	t.maintainedAt = now
 	t.measureDuplicates()
 	t.disconnectWithholders()
+	t.cancelBlockedSources()
 	t.startTrials()
 	t.reportLanes()
 }
