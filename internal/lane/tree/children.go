@@ -3,8 +3,6 @@ package tree
 import (
 	"math"
 	"time"
-
-	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
 const (
@@ -24,23 +22,19 @@ const (
 	// fullCost is the cost of a node that serves as much as it invites, and saturationCost that of a load of 1.
 	fullCost       = 80 * time.Millisecond
 	saturationCost = 500 * time.Millisecond
+	// A load up to freeLoad costs nothing, so that its noise moves no child.
+	freeLoad = 0.6
 	// A refused repair still gets up to maxRefusalBatchCount batches, from refusalUplinkShare of the uplink.
 	maxRefusalBatchCount = 8
 	refusalUplinkShare   = 0.1
 )
 
-// cursor is a peer's subscription at this node. It takes the place of a send queue.
-type cursor struct {
-	isChild bool
-	sentTip uint64
-	// isAnswerDue is set from a repair until its first batch.
-	isAnswerDue bool
-}
-
 // budget accounts for what a node sends to its children.
 type budget struct {
 	// laneRate is the sum of getRate over all lanes, and servedRate that over all children.
 	laneRate, servedRate float64
+	// uplinkFreeAt is when all batches that were sent will have left at the paced rate.
+	uplinkFreeAt time.Duration
 	// load is a moving average of mesh.Self.Load.
 	load float64
 	// refusalBytes is what refused repairs can still get in this maintenanceInterval.
@@ -78,7 +72,7 @@ func (t *Trees) computeCost() time.Duration {
 }
 
 func computeLoadCost(load float64) time.Duration {
-	return time.Duration(float64(saturationCost) * math.Pow(load, 4))
+	return time.Duration(float64(saturationCost) * math.Pow(max(0, load-freeLoad)/(1-freeLoad), 2))
 }
 
 // hasSlot reserves one child for each lane, so that no tree ends at a full node.
@@ -135,7 +129,7 @@ func (t *Trees) admitChild(child *edge, isRepair bool) bool {
 	if child.peer.IsGuarded || t.hasSlot(child.lane) {
 		return true
 	}
-	if !isRepair {
+	if !isRepair || t.isUplinkBusy() {
 		return false
 	}
 	if t.budget.servedRate+child.lane.getRate() <= t.computeCapacity() {
@@ -193,48 +187,5 @@ func (t *Trees) removeChild(child *edge) {
 		child.cursor = cursor{}
 		child.lane.childCount--
 		t.sumRates()
-	}
-}
-
-// sendNextBatch returns the size of the batch, or zero if there is none or the window is full.
-func (t *Trees) sendNextBatch(child *edge) int {
-	followed := child.lane
-	next := followed.findRecord(child.sentTip + 1)
-	if next == nil || !child.peer.HasWindow() {
-		return 0
-	}
-	child.sentTip, child.isAnswerDue = next.Sequence, false
-	header := appendDuration(append(make([]byte, 0, 2+pathBytes), kindBatch, followed.alias), followed.path.delay)
-	header = append(header, followed.path.hopCount, encodeBool(followed.path.hasLeftSite))
-	t.sendMessage(child.peer.Peer, 0, header, next.Encoded)
-	return len(next.Encoded)
-}
-
-// advanceCursor sends one batch, and reports whether it did. It ends the subscription of a child that is silent, or
-// whose next batch has expired.
-func (t *Trees) advanceCursor(child *edge) bool {
-	if child.isChild && (child.sentTip < child.lane.getExpiredTip() || !child.peer.IsUsable()) {
-		t.refuseChild(child)
-	}
-	return child.isChild && t.sendNextBatch(child) > 0
-}
-
-func (t *Trees) forwardBatches(followed *lane) {
-	for _, child := range followed.edges {
-		for t.advanceCursor(child) {
-		}
-	}
-}
-
-// ResumeSending serves the peer's lanes in turn, from a random one.
-func (t *Trees) ResumeSending(to *mesh.Peer) {
-	edges, firstAlias := &t.neighbors[to.Index].edges, t.mesh.Random.IntN(MaxLaneCount)
-	for hasSent := true; hasSent; {
-		hasSent = false
-		for offset := range MaxLaneCount {
-			if child := edges[(firstAlias+offset)%MaxLaneCount]; child != nil && t.advanceCursor(child) {
-				hasSent = true
-			}
-		}
 	}
 }

@@ -231,17 +231,19 @@ func TestServeMoreThanInvitedChildrenWithoutOtherSource(t *testing.T) {
 }
 
 func TestEvictChildrenWhenUplinkSlows(t *testing.T) {
-	c := newRandomCluster(t, 1, 16, 5)
-	c.startLanes(2, 10_000)
-	c.Run(3 * time.Second)
-	for _, slow := range c.members[:8] {
-		slow.UplinkRate, slow.Mesh.Self.UplinkRate = 300e3, 300e3
-	}
-	c.Run(8 * time.Second)
-	if result := c.measureRun(2 * time.Second); result.maxLatency > 500*time.Millisecond {
-		t.Fatalf("result is %+v, expected a latency of at most 500 ms", result)
-	}
-	c.requireDelivery(time.Second)
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newRandomCluster(t, seed, 16, 5)
+		c.startLanes(2, 10_000)
+		c.Run(3 * time.Second)
+		for _, slow := range c.members[:8] {
+			slow.UplinkRate, slow.Mesh.Self.UplinkRate = 300e3, 300e3
+		}
+		c.Run(8 * time.Second)
+		if result := c.measureRun(2 * time.Second); result.maxLatency > 500*time.Millisecond {
+			t.Fatalf("result is %+v, expected a latency of at most 500 ms", result)
+		}
+		c.requireDelivery(time.Second)
+	})
 }
 
 func TestJoinMidStream(t *testing.T) {

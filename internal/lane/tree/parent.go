@@ -124,9 +124,13 @@ func (t *Trees) repairLane(followed *lane) {
 	}
 	switch {
 	case repairAt <= now:
+		if parent := followed.parent; parent != nil && parent.isAhead() {
+			parent.peer.addPenalty(timeoutPenalty, now)
+		}
 		if candidate := followed.candidate; candidate != nil {
 			if candidate.isClaimOpen {
 				t.Counters.TimeoutCount++
+				t.timeoutShare += 1.0 / 16
 				candidate.peer.addPenalty(timeoutPenalty, now)
 			}
 			t.cancelSubscription(candidate, 0)
@@ -149,6 +153,7 @@ func (t *Trees) repairLane(followed *lane) {
 // selectSource returns the eligible edge with the least expected delay, or nil.
 func (t *Trees) selectSource(followed *lane, isEligible func(*edge) bool) (best *edge) {
 	now, leastDelay := t.mesh.Now(), mesh.Never
+	unprovenDelay := minTrialGain + time.Duration(t.timeoutShare*float64(4*answerTimeout))
 	for _, other := range followed.edges {
 		if !isEligible(other) {
 			continue
@@ -156,7 +161,7 @@ func (t *Trees) selectSource(followed *lane, isEligible func(*edge) bool) (best 
 		// A peer can claim any lead, so only a proven one gains by it.
 		delay := other.computeCost() - other.getLead()
 		if !other.peer.hasDeliveredWithin(provenPeriod, now) {
-			delay = max(delay, other.computeCost()) + minTrialGain
+			delay = max(delay, other.computeCost()) + unprovenDelay
 		}
 		if !other.hasSlot {
 			delay += maxLead
@@ -209,7 +214,7 @@ func (t *Trees) startTrials() {
 // shouldOmitBacklog reports whether the parent is late but still delivers, and a backlog could take long over e. With
 // packet loss, a distant connection carries little more than one lane, so it would never catch up.
 func (e *edge) shouldOmitBacklog(now time.Duration) bool {
-	return e.lane.parent != nil && now-e.lane.advancedAt < e.peer.getAnswerTimeout() &&
+	return e.hasSlot && e.lane.parent != nil && now-e.lane.advancedAt < e.peer.getAnswerTimeout() &&
 		(!e.isRepair || e.getLead() > repairDelay/2) && e.lane.byteRate*e.peer.RoundTrip.Seconds() > lossyWindowBytes/2
 }
 
@@ -235,6 +240,7 @@ func (t *Trees) subscribeAt(source *edge, isRepair bool) {
 	t.sendMessage(source.peer.Peer, 0, appendDuration(append(request, encodeBool(isRepair)), maxAge))
 	if isRepair {
 		t.Counters.RepairCount++
+		t.timeoutShare *= 15.0 / 16
 		source.openClaim(now)
 		followed.repairTimer.FireWithin(source.peer.getAnswerTimeout())
 	} else {
@@ -264,7 +270,8 @@ func (t *Trees) cancelSubscription(source *edge, maxDelay time.Duration) {
 func (t *Trees) cancelBlockedSources() {
 	for _, followed := range t.lanes {
 		for _, early := range followed.earlyArrivals {
-			if source := early.source; source.omitsBacklog && t.mesh.Now()-followed.advancedAt > source.peer.getAnswerTimeout() {
+			source := early.source
+			if source.omitsBacklog && t.mesh.Now()-followed.advancedAt > source.peer.getAnswerTimeout() {
 				t.cancelSubscription(source, 0)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 // A lane holds up to maxEarlyCount batches that wait for a predecessor, and takes no more above maxEarlyBytes.
@@ -95,7 +96,7 @@ func (t *Trees) handleDuplicate(source *edge, sequence uint64, encoded []byte) e
 
 // decodeBatch verifies the signature. It copies encoded, so that a small batch retains no large packet.
 func (t *Trees) decodeBatch(id batch.LaneID, encoded []byte) (*batch.Batch, error) {
-	received, err := batch.Decode(id, bytes.Clone(encoded))
+	received, err := batch.Decode(id, virtual.CloneReadOnly(encoded))
 	if err != nil {
 		return nil, err
 	}

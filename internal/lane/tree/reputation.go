@@ -13,7 +13,7 @@ const (
 	toleratedPenalty = 20 * time.Second
 	maxPenalty       = time.Minute
 	// provenPeriod is how long a new batch from a peer makes its leads credible in a repair.
-	provenPeriod = 30 * time.Second
+	provenPeriod = 2500 * time.Millisecond
 	// withholdingTimeout is the time after which a peer with an open claim is disconnected.
 	withholdingTimeout = 8 * time.Second
 )

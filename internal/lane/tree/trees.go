@@ -65,11 +65,13 @@ type Trees struct {
 	budget    budget
 	fetches   []*fetch
 
-	maintenanceTimer *mesh.Timer
-	maintainedAt     time.Duration
+	maintenanceTimer, pacingTimer *mesh.Timer
+	maintainedAt                  time.Duration
 	// duplicateShare is the recent share of duplicates among the received bytes, measured up to measuredCounters.
 	duplicateShare   float64
 	measuredCounters Counters
+	// timeoutShare is the recent share of timeouts among the repairs.
+	timeoutShare float64
 }
 
 // New registers the protocol with node.
@@ -82,6 +84,7 @@ func New(node *mesh.Mesh, listener batch.Listener) *Trees {
 func newUnregistered(node *mesh.Mesh, listener batch.Listener) *Trees {
 	t := &Trees{mesh: node, listener: listener, lanesByID: map[batch.LaneID]*lane{}}
 	t.store.records = map[chain.Hash]*record{}
+	t.pacingTimer = node.NewTimer(t.advanceCursors)
 	t.maintenanceTimer = node.NewTimer(t.runMaintenance)
 	t.maintenanceTimer.Reset(maintenanceInterval)
 	return t
