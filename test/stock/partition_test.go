@@ -105,7 +105,10 @@ func (n *proxiedNetwork) routeThroughOwnProxy(index int, nodes ...*probe) {
 	n.killReplicas(replicaNames[index])
 	n.startProxiedReplica(index)
 	for _, node := range nodes {
-		node.waitForSignature(cmtproto.PrevoteType, 0, blockX)
+		// A replica refuses a second timestamp until it has reconnected to the restarted one, which signed the first.
+		shell.WaitUntil(n.t, "the node has the prevote", func() bool {
+			return node.requestVote(cmtproto.PrevoteType, 5, 0, blockX) != nil
+		})
 	}
 }
 

@@ -30,6 +30,8 @@ type KeyReport struct {
 	State protocol.KeyState `json:"state"`
 	// Phase follows from the other fields. See decidePhase.
 	Phase Phase `json:"phase"`
+	// Recovering means that a stock key cannot be exported or migrated until a new precommit of it has committed.
+	Recovering bool `json:"recovering,omitempty"`
 	// CanSign means that a key-holding replica is part of an unfenced majority.
 	CanSign bool `json:"can_sign"`
 	// Signing adds that a node is connected, and obtains the votes of its chain's current heights.
@@ -163,6 +165,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		holderCount = 0
 	}
 	// An unfenced witness signs together with a key holder, even if that is unreachable from here.
+	report.Recovering = slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.IsRecovering })
 	report.CanSign = holderCount > 0 || isWitnessUnfenced && !hasEveryHolder && isEveryHolderFenced && !isGone
 	report.isSignedAway = custody.isSignedAway
 	// The replies can be from both sides of the first height.
