@@ -19,6 +19,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
 func newCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
@@ -34,6 +35,18 @@ func runCommand(t *testing.T, name string, arguments ...string) string {
 	output, err := command.Output()
 	require.NoError(t, err, "%s%s", errorOutput, output)
 	return string(output)
+}
+
+// writeShortScenario returns the path of a scenario of 5 s, with the network and the load of faults.json.
+func writeShortScenario(t *testing.T, timeline ...scenario.Event) string {
+	definition, err := scenario.Read("faults.json")
+	require.NoError(t, err)
+	definition.Duration, definition.Timeline, definition.Expect = 5, timeline, nil
+	encoded, err := json.Marshal(definition)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "scenario.json")
+	require.NoError(t, os.WriteFile(path, encoded, 0o600))
+	return path
 }
 
 func TestVirtualBinary(t *testing.T) {
@@ -54,6 +67,26 @@ func TestVirtualBinary(t *testing.T) {
 			"--cpu", "server,executed_transaction=50ms").CombinedOutput()
 		require.Error(t, err)
 		require.Regexp(t, `FAIL\w* +pace`, string(output))
+	})
+
+	t.Run("MeshDeliversEveryAcceptedTransaction", func(t *testing.T) {
+		t.Parallel()
+		output := runCommand(t, binary, "scenario", "mesh", writeShortScenario(t), "--machine", "small", "--json")
+		var report struct {
+			Windows []struct{ Offered, Refused, Unanswered int }
+		}
+		require.NoError(t, json.Unmarshal([]byte(output), &report))
+		require.Len(t, report.Windows, 1)
+		require.Equal(t, 500, report.Windows[0].Offered)
+		require.Zero(t, report.Windows[0].Refused+report.Windows[0].Unanswered)
+	})
+
+	t.Run("MeshReportsANodeThatReceivesNothing", func(t *testing.T) {
+		t.Parallel()
+		path := writeShortScenario(t, scenario.Event{Do: scenario.Pause, Who: []string{"validator:12"}})
+		output, err := newCommand(t, binary, "scenario", "mesh", path).CombinedOutput()
+		require.Error(t, err)
+		require.Regexp(t, "lack accepted transactions.*validator-12", string(output))
 	})
 
 	t.Run("RefusesBadInput", func(t *testing.T) {

@@ -72,8 +72,8 @@ func (m *member) setStopped(isStopped bool) {
 		m.stopCount++
 		m.joinedAt.Store(int64(mesh.Never))
 		m.getLastRun().Kill()
-		_ = m.getLastRun().Wait() // A host that has started returns no error.
 	} else if m.stopCount--; m.stopCount == 0 {
+		_ = m.getLastRun().Wait() // A host that has started returns no error.
 		m.joinedAt.Store(int64(m.ledger.getTime() + joinDuration))
 		m.startRun()
 	}
