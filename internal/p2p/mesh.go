@@ -148,8 +148,13 @@ func listInheritedProofs(connections []*connection, validators *chain.ValidatorS
 }
 
 func (m *meshTopology) connect(ctx context.Context, planned overlay.Dial) (*connection, error) {
-	startedAt := time.Now()
-	socket, err := dial.Connect(ctx, m.host.network, planned.HostPort)
+	startedAt, connectContext := time.Now(), ctx
+	if planned.MaxRoundTrip != 0 {
+		var cancel context.CancelFunc
+		connectContext, cancel = context.WithTimeout(ctx, overlay.ProbeTimeout)
+		defer cancel()
+	}
+	socket, err := dial.Connect(connectContext, m.host.network, planned.HostPort)
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ func newAddress(record *verifiedRecord, proved *credential) overlay.Address {
 // addPeerAddress requires the mutex.
 func (m *meshTopology) addPeerAddress(conn *connection) {
 	if conn.record != nil && !m.host.isGuarded {
-		m.hasUnsavedRecords = m.hasUnsavedRecords || m.selector.IsNews(conn.ID, conn.record.Sequence)
+		m.hasUnsavedRecords = m.hasUnsavedRecords || m.selector.IsNews(conn.ID, conn.record.Sequence, false)
 		m.selector.AddAddress(newAddress(conn.record, conn.credential))
 	}
 }
@@ -53,7 +53,7 @@ func (m *meshTopology) verifyReferrals(encoded [][]byte) ([]overlay.Address, err
 	}
 	m.withSelector(func(time.Duration) {
 		referrals = slices.DeleteFunc(referrals, func(referral *p2ppb.Referral) bool {
-			return !m.selector.IsNews(ID(referral.Record.Id), referral.Record.Sequence)
+			return !m.selector.IsNews(ID(referral.Record.Id), referral.Record.Sequence, len(referral.Credential) > 0)
 		})
 	})
 	var records []*p2ppb.AddressRecord
@@ -88,7 +88,7 @@ func (m *meshTopology) acceptReferrals(encoded [][]byte) error {
 	addresses, err := m.verifyReferrals(encoded)
 	m.withSelector(func(time.Duration) {
 		for _, address := range addresses {
-			if m.selector.IsNews(address.ID, address.Sequence) {
+			if m.selector.IsNews(address.ID, address.Sequence, len(address.Validators) > 0) {
 				m.selector.AddAddress(address)
 				m.hasUnsavedRecords = true
 			}

@@ -98,10 +98,12 @@ func (s *Selector) AddConfigured(id ID, hostPort string, isPersistent bool) {
 	known.configuredHostPort, known.isPersistent = hostPort, isPersistent
 }
 
-// IsNews reports whether an address of id with sequence is later than the known one, and so worth verifying.
-func (s *Selector) IsNews(id ID, sequence int64) bool {
+// IsNews reports whether an address of id is worth verifying: if it is later than the known one, or if it claims stake
+// that the known one lacks, as that of a sentry does once its validator has connected.
+func (s *Selector) IsNews(id ID, sequence int64, claimsStake bool) bool {
 	known := s.book.byID[id]
-	return id != s.self && (known == nil || sequence > known.Sequence)
+	return id != s.self && (known == nil || sequence > known.Sequence ||
+		sequence == known.Sequence && claimsStake && SumPower(s.validators, known.Validators...) == 0)
 }
 
 // AddAddress stores an address that IsNews, or that comes from the node itself.

@@ -7,7 +7,8 @@ import (
 const (
 	// Each regular slot holds one outbound peer. Half are drawn by stake, and half of each kind are near.
 	regularSlotCount = 12
-	// A node with stake fills only openSlotCount of them with nodes that may have none.
+	// A node with stake fills only openSlotCount of them with nodes that may have none, or the uniform half if it
+	// has under minPeerCount peers and no validator left to dial.
 	openSlotCount = 2
 	// Spare slots dial although the regular ones are full: failing addresses, which heals a partition, seeds, and random
 	// nodes. After spareDuration, the peer of a spare slot replaces that of a regular one.
@@ -15,6 +16,8 @@ const (
 	spareDuration  = 8 * time.Second
 
 	maxNearRoundTrip = 30 * time.Millisecond
+	// ProbeTimeout bounds the TCP handshake of a Dial with a MaxRoundTrip, so dead addresses delay a search little.
+	ProbeTimeout = 500 * time.Millisecond
 	// A near slot takes any node after maxProbeCount distant ones.
 	maxProbeCount = 12
 	// After each freeDialCount dials without a lasting connection, a slot waits slotBackoff longer between dials.
@@ -147,6 +150,9 @@ func (s *Selector) fillRegularSlot(now time.Duration, index int, actions *Action
 	}
 	if free.entry == nil {
 		free.entry, maxRoundTrip = s.drawEntry(now, index, isWorking), 0
+	}
+	if free.entry == nil && index >= regularSlotCount/2 && len(s.peers) < minPeerCount {
+		free.entry = s.drawEntry(now, regularSlotCount-1, isWorking)
 	}
 	if free.entry != nil {
 		free.dialCount++
