@@ -12,7 +12,7 @@ const (
 	// maxSavedBlockCount bounds what the lanes seal in a halt.
 	maxSavedBlockCount = 3
 	// maxSavedTime bounds a burst after an idle period.
-	maxSavedTime = 500 * time.Millisecond
+	maxSavedTime = time.Second
 	// targetLoad is the utilization that two thirds of the power should not exceed.
 	targetLoad = 0.85
 	// minRateLimit, in bytes per second, keeps the lanes working if the load has another cause.
@@ -31,7 +31,7 @@ type capacity struct {
 	// Time fills timeCredit, and committed blocks fill blockCredit.
 	timeCredit, blockCredit float64
 	refilledAt              time.Duration
-	// observedRate is a moving average, and observedBytes have arrived since its last update.
+	// observedRate is a moving average that rises at once, and observedBytes have arrived since its last update.
 	observedRate  float64
 	observedBytes int
 }
@@ -58,8 +58,8 @@ func (c *capacity) applyCommit(commit Commit, now time.Duration) {
 
 // updateRates runs once per tickInterval. Above targetLoad, it sets rateLimit below the rate that caused the load.
 func (c *capacity) updateRates(load float64) {
-	c.observedRate += (float64(c.observedBytes)/tickInterval.Seconds() - c.observedRate) / 2
-	c.observedBytes = 0
+	rate := float64(c.observedBytes) / tickInterval.Seconds()
+	c.observedRate, c.observedBytes = max(rate, (rate+c.observedRate)/2), 0
 	if load > targetLoad {
 		c.rateLimit = min(c.rateLimit, c.observedRate*targetLoad/load)
 	} else {

@@ -58,6 +58,8 @@ type chainOptions struct {
 	siteCount     int
 	roundTrip     time.Duration
 	capacityBytes int
+	// The last sharedKeyCount nodes belong to one validator.
+	sharedKeyCount int
 }
 
 func listEqualPowers(nodeCount int) []int64 { return slices.Repeat([]int64{10}, nodeCount) }
@@ -69,9 +71,12 @@ func startChain(t *testing.T, options chainOptions) *testChain {
 		Network: meshtest.NewNetwork(options.seed), t: t, options: options,
 		commit: Commit{Height: 1, CapacityBytes: cmp.Or(options.capacityBytes, 2560<<10), BlockInterval: time.Second},
 	}
-	for _, power := range options.powers {
-		node := &testNode{chain: c}
-		node.Node = c.AddNode(meshtest.NodeOptions{Power: power}, node.buildProtocols)
+	for index, power := range options.powers {
+		node, nodeOptions := &testNode{chain: c}, meshtest.NodeOptions{Power: power}
+		if index >= len(options.powers)-options.sharedKeyCount {
+			nodeOptions.Validator[0] = 1
+		}
+		node.Node = c.AddNode(nodeOptions, node.buildProtocols)
 		c.nodes = append(c.nodes, node)
 	}
 	c.ConnectRandomly(6, c.getRoundTrip)

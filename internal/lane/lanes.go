@@ -2,7 +2,6 @@ package lane
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
@@ -44,11 +43,7 @@ func (l *Lanes) handleTick() {
 	l.table.expireLanes()
 	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh))
 	l.owner.updateOwnership()
-	laneCount := l.table.countOpenLanes(math.Inf(1))
-	if l.owner.hasOpenLane() {
-		laneCount++
-	}
-	l.table.capacity.laneCount = max(laneCount, 1)
+	l.table.capacity.laneCount = max(len(l.table.listOpenLanes()), 1)
 	l.tickTimer.Reset(tickInterval)
 }
 

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 // owner opens, fills and closes the node's own lane.
 type owner struct {
 	*laneTable
-	pool Pool
+	pool      Pool
+	candidacy candidacy
 	// deliverBatch gets each sealed batch.
 	deliverBatch func(batch.Reference, batchHeader, []Entry) error
 	queues       laneQueues
@@ -41,16 +43,34 @@ func (o *owner) hasLane() bool { return o.tip.Lane != batch.LaneID{} }
 
 func (o *owner) hasOpenLane() bool { return o.findView(o.tip.Lane) != nil && !o.isClosing }
 
-// updateOwnership keeps a lane open while fewer than targetLaneCount open ones have a lower ticket.
+// isOutranked reports whether targetLaneCount open lanes precede own, or another node has a lane for its validator.
+func (o *owner) isOutranked(own candidacy) bool {
+	betterCount := 0
+	for _, view := range o.listOpenLanes() {
+		if view.validator == own.validator && view.node != own.node {
+			return true
+		}
+		if view.ticket < own.ticket {
+			betterCount++
+		}
+	}
+	return betterCount >= targetLaneCount
+}
+
+// updateOwnership keeps a lane open while the node has power and is not outranked.
 func (o *owner) updateOwnership() {
 	self, now := o.mesh.Self, o.mesh.Now()
-	ticket := drawTicket(self.ID, self.Power, o.capacity.commit.Height)
-	if view := o.findView(o.tip.Lane); view != nil {
-		ticket = view.ticket // Other nodes know only the credential with which the lane has opened.
+	if !bytes.Equal(self.Credential, o.candidacy.credential) {
+		o.candidacy = candidacy{node: self.ID, credential: self.Credential}
 	}
-	expectedRank := ticket * float64(self.TotalPower-self.Power)
+	_ = o.candidacy.updateTicket(o.mesh, o.capacity.commit.Height) // After an error, the node has no stake.
+	own := o.candidacy
+	if view := o.findView(o.tip.Lane); view != nil {
+		own = view.candidacy // Other nodes know only the credential with which the lane has opened.
+	}
+	expectedRank := own.ticket * float64(max(self.TotalPower-self.Power, 0))
 	switch {
-	case math.IsInf(ticket, 1) || o.countOpenLanes(ticket) >= targetLaneCount:
+	case len(own.stakes) == 0 || o.isOutranked(own):
 		if o.occupiedAt = now; o.hasOpenLane() {
 			o.isClosing = true
 			o.scheduleFlush()
@@ -60,7 +80,7 @@ func (o *owner) updateOwnership() {
 	case !o.hasLane() && float64(now-o.occupiedAt) >= float64(openingDelay)*math.Log2(expectedRank/targetLaneCount):
 		o.tip, o.isClosing = batch.Reference{Lane: batch.LaneID{Owner: self.ID, Epoch: o.mesh.Random.Uint64()}}, false
 		o.heartbeat = 0
-		o.followLane(batch.Descriptor{Lane: o.tip.Lane, Credential: self.Credential}, self.Power)
+		o.followLane(o.tip.Lane, own)
 		o.timer.Reset(0)
 	}
 }

@@ -1,10 +1,11 @@
 package lane
 
 import (
-	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 func (c *testChain) waitForOwners(timeout time.Duration) {
@@ -17,9 +18,9 @@ func TestTicketsSampleByPower(t *testing.T) {
 	winCount := 0
 	for term := range int64(termCount) {
 		height := term * termBlockCount
-		heavyTicket, isWinner := drawTicket(sha256.Sum256(nil), 30, height), true
+		heavyTicket, isWinner := drawTicket(chain.Address{255}, 30, height), true
 		for index := range byte(70) {
-			isWinner = isWinner && heavyTicket < drawTicket(sha256.Sum256([]byte{index}), 1, height)
+			isWinner = isWinner && heavyTicket < drawTicket(chain.Address{index}, 1, height)
 		}
 		if isWinner {
 			winCount++
@@ -46,6 +47,21 @@ func TestOwnersRotateWithoutDelayingClients(t *testing.T) {
 	c.waitForOwners(10 * time.Second)
 	if newCount := len(excludeNodes(c.listOwners(), before...)); newCount < 4 {
 		t.Fatalf("%d owners are new after a term, expected at least 4", newCount)
+	}
+}
+
+func TestValidatorWithManyNodesOwnsOneLane(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(12), sharedKeyCount: 8})
+	listSharingOwners := func() []*testNode {
+		return slices.DeleteFunc(slices.Clone(c.nodes[4:]), func(node *testNode) bool {
+			return node.Mesh == nil || !node.GetStatus().IsOwner
+		})
+	}
+	for range 2 {
+		requireWithin(t, "number of the validator's lanes", len(listSharingOwners()), 1, 1)
+		requireWithin(t, "number of open lanes", c.nodes[0].GetStatus().OpenCount, 5, 5)
+		listSharingOwners()[0].Kill()
+		c.Run(4 * laneTimeout)
 	}
 }
 

@@ -9,8 +9,8 @@ const (
 	// Origins refuse a client if the entries that pay as much or more take over targetQueueDelay to seal. An owner
 	// refuses a submission only at maxQueueDelay, which leaves room for what origins have admitted meanwhile, and at any
 	// price once all entries take hardQueueDelay.
-	targetQueueDelay = 400 * time.Millisecond
-	maxQueueDelay    = 3 * targetQueueDelay
+	targetQueueDelay = 200 * time.Millisecond
+	maxQueueDelay    = 6 * targetQueueDelay
 	hardQueueDelay   = 2 * maxQueueDelay
 )
 

@@ -85,12 +85,12 @@ func (t *laneTable) listCandidates() []candidate {
 		return nil
 	}
 	var preferred, avoided []candidate
-	for _, view := range t.views {
+	for _, view := range t.listOpenLanes() {
 		pathDelay, hasRoute := time.Duration(0), true
 		if view.Lane.Owner != t.mesh.Self.ID {
 			pathDelay, hasRoute = t.transport.GetPathDelay(view.Lane)
 		}
-		if !hasRoute || !t.isOpen(view) {
+		if !hasRoute {
 			continue
 		}
 		next := candidate{view, view.header.Queues[t.getOwnClass()], 2 * pathDelay, 2 * pathDelay}
@@ -130,26 +130,35 @@ func (t *laneTable) selectLane(candidates []candidate, price Price) (selected ca
 	return selected, true
 }
 
+// computeCost counts the queue twice if the owner is in this site, because the acceptance then waits for it too.
+func (t *laneTable) computeCost(lane candidate) time.Duration {
+	queueCost := queueWeight * t.estimateQueueDelay(lane)
+	if lane.replicationDelay > lane.roundTrip {
+		queueCost *= 2
+	}
+	return lane.replicationDelay + queueCost
+}
+
 // drawBestLane reorders lanes.
 func (t *laneTable) drawBestLane(lanes []candidate) (best candidate) {
 	bestCost := mesh.Never
 	for index := range min(choiceCount, len(lanes)) {
 		drawnIndex := index + t.mesh.Random.IntN(len(lanes)-index)
 		lanes[index], lanes[drawnIndex] = lanes[drawnIndex], lanes[index]
-		if cost := lanes[index].replicationDelay + queueWeight*t.estimateQueueDelay(lanes[index]); cost < bestCost {
+		if cost := t.computeCost(lanes[index]); cost < bestCost {
 			best, bestCost = lanes[index], cost
 		}
 	}
 	return best
 }
 
-// computeLanePrice returns the price that over a quarter of the candidates admit, so that a few owners can neither
-// raise nor lower it.
+// computeLanePrice returns the price that over a third of the candidates admit. Raising it takes two thirds of
+// the owners.
 func computeLanePrice(candidates []candidate) Price {
 	prices := make([]Price, len(candidates))
 	for index, lane := range candidates {
 		prices[index] = lane.queue.MinPrice
 	}
 	slices.Sort(prices)
-	return prices[len(prices)/4]
+	return prices[len(prices)/3]
 }

@@ -2,11 +2,8 @@ package lane
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -17,13 +14,9 @@ import (
 const (
 	// targetLaneCount is the number of open lanes, unless fewer nodes have power.
 	targetLaneCount = 24
-	// maxFollowedCount leaves room for lanes that open or close, and maxLanesPerOwner for a restart.
+	// maxFollowedCount leaves room for lanes that open or close, and maxLanesPerKey for a restart.
 	maxFollowedCount = 40
-	maxLanesPerOwner = 2
-	// termBlockCount is the number of blocks between two draws of a node's ticket.
-	termBlockCount = 1800
-	// resolveBlockCount is the number of blocks for which the power of an owner is cached.
-	resolveBlockCount = 64
+	maxLanesPerKey   = 2
 	// An owner seals a batch within busyHeartbeat of one with entries or a queue, and otherwise within idleHeartbeat.
 	busyHeartbeat = 500 * time.Millisecond
 	idleHeartbeat = 2 * time.Second
@@ -41,9 +34,8 @@ const (
 
 // laneView is what a node knows of a lane that it follows.
 type laneView struct {
-	batch.Descriptor
-	power, resolvedHeight int64
-	ticket                float64
+	Lane batch.LaneID
+	candidacy
 	// header is that of the last batch, which arrived at heardAt. heartbeat is zero before the first batch.
 	header             batchHeader
 	heardAt, heartbeat time.Duration
@@ -59,14 +51,6 @@ func computeHeartbeat(header batchHeader, entries []Entry) time.Duration {
 		return idleHeartbeat
 	}
 	return busyHeartbeat
-}
-
-// drawTicket returns an exponential variate with rate power, which all nodes compute alike. The lowest tickets are
-// therefore a sample by power. Each node's terms have their own phase, so lanes change owners one at a time.
-func drawTicket(node mesh.NodeID, power, height int64) float64 {
-	term := (uint64(height) + uint64(binary.BigEndian.Uint32(node[:]))) / termBlockCount
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64(node[:], term))
-	return -math.Log((float64(binary.BigEndian.Uint64(hash[:])>>12)+0.5)/(1<<52)) / float64(power)
 }
 
 // laneTable decides which lanes a node follows. The owner and the origin share it.
@@ -96,14 +80,14 @@ func (t *laneTable) isEnded(view *laneView) bool {
 
 func (t *laneTable) isOpen(view *laneView) bool { return view.heartbeat > 0 && !t.isEnded(view) }
 
-// countOpenLanes counts those with a ticket below maxTicket, other than the node's own.
-func (t *laneTable) countOpenLanes(maxTicket float64) (laneCount int) {
+// listOpenLanes returns one for each validator, by rank.
+func (t *laneTable) listOpenLanes() (views []*laneView) {
 	for _, view := range t.views {
-		if view.ticket < maxTicket && view.Lane.Owner != t.mesh.Self.ID && t.isOpen(view) {
-			laneCount++
+		if t.isOpen(view) && (len(views) == 0 || views[len(views)-1].validator != view.validator) {
+			views = append(views, view)
 		}
 	}
-	return laneCount
+	return views
 }
 
 // considerLane follows another node's lane if it has room for it, or can drop an ended or worse one.
@@ -112,15 +96,17 @@ func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 	if !t.capacity.hasCommit() || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
 		return nil
 	}
-	power, err := t.mesh.ResolvePower(lane.Owner, descriptor.Credential)
-	if err != nil {
+	claimed := candidacy{node: lane.Owner, credential: descriptor.Credential}
+	if err := claimed.updateTicket(t.mesh, t.capacity.commit.Height); err != nil {
 		return fmt.Errorf("credential of lane %v: %w", lane, err)
 	}
-	if power == 0 {
+	if len(claimed.stakes) == 0 {
 		return nil // Any peer can omit a credential, so the lane is not ignored.
 	}
-	competitors := slices.DeleteFunc(slices.Clone(t.views), func(v *laneView) bool { return v.Lane.Owner != lane.Owner })
-	isFull := len(competitors) >= maxLanesPerOwner
+	competitors := slices.DeleteFunc(slices.Clone(t.views), func(view *laneView) bool {
+		return view.validator != claimed.validator
+	})
+	isFull := len(competitors) >= maxLanesPerKey
 	if !isFull {
 		competitors, isFull = t.views, len(t.views) >= maxFollowedCount
 	}
@@ -128,36 +114,29 @@ func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 		displaced := competitors[len(competitors)-1]
 		if index := slices.IndexFunc(competitors, t.isEnded); index >= 0 {
 			displaced = competitors[index]
-		} else if displaced.ticket <= drawTicket(lane.Owner, power, t.capacity.commit.Height) {
+		} else if displaced.ticket <= claimed.ticket {
 			t.ignoreLane(lane, ignoreDuration)
 			return nil
 		}
 		t.dropLane(displaced.Lane)
 	}
-	t.followLane(descriptor, power)
+	t.followLane(lane, claimed)
 	return nil
 }
 
-func (t *laneTable) followLane(descriptor batch.Descriptor, power int64) {
-	t.views = append(t.views, &laneView{
-		Descriptor: descriptor, power: power, resolvedHeight: t.capacity.commit.Height, heardAt: t.mesh.Now(),
-	})
-	t.transport.FollowLane(descriptor)
+func (t *laneTable) followLane(lane batch.LaneID, owner candidacy) {
+	t.views = append(t.views, &laneView{Lane: lane, candidacy: owner, heardAt: t.mesh.Now()})
+	t.transport.FollowLane(batch.Descriptor{Lane: lane, Credential: owner.credential})
 	t.rankLanes()
 }
 
 func (t *laneTable) rankLanes() {
-	height := t.capacity.commit.Height
 	for _, view := range t.views {
-		if height >= view.resolvedHeight+resolveBlockCount {
-			power, err := t.mesh.ResolvePower(view.Lane.Owner, view.Credential)
-			if view.power, view.resolvedHeight = power, height; err != nil {
-				view.power = 0
-			}
-		}
-		view.ticket = drawTicket(view.Lane.Owner, view.power, height)
+		_ = view.updateTicket(t.mesh, t.capacity.commit.Height) // After an error, the lane ranks last.
 	}
-	slices.SortStableFunc(t.views, func(a, b *laneView) int { return cmp.Compare(a.ticket, b.ticket) })
+	slices.SortStableFunc(t.views, func(a, b *laneView) int {
+		return cmp.Or(cmp.Compare(a.ticket, b.ticket), a.node.Compare(b.node))
+	})
 }
 
 func (t *laneTable) dropLane(lane batch.LaneID) {

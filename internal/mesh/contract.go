@@ -67,9 +67,15 @@ type Services interface {
 	Sign(signBytes []byte) chain.Signature
 	// VerifySignature checks the result of Sign at the node signer.
 	VerifySignature(signer NodeID, signBytes []byte, signature chain.Signature) bool
-	// ResolvePower returns the current power of a node with the given Self.Credential, which is zero for an empty
-	// one. It verifies signatures, so callers keep its result.
-	ResolvePower(node NodeID, credential []byte) (int64, error)
+	// ResolveStakes returns the current validators that a node's Self.Credential proves, and none for an empty one.
+	// It verifies signatures, so callers keep its result.
+	ResolveStakes(node NodeID, credential []byte) ([]Stake, error)
+}
+
+// Stake is a validator's power. Any number of nodes can prove the same one.
+type Stake struct {
+	Validator chain.Address
+	Power     int64
 }
 
 // Self describes the local node.
@@ -78,7 +84,7 @@ type Self struct {
 	ChainID string
 	// Power is the sum over the node's keys, and TotalPower that over all validators.
 	Power, TotalPower int64
-	// Credential proves Power to any node, through ResolvePower.
+	// Credential proves Power to any node, through ResolveStakes.
 	Credential []byte
 	// IsPublic is set if other nodes can dial this one.
 	IsPublic bool

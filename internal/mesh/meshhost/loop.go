@@ -179,6 +179,12 @@ func (driver) VerifySignature(signer mesh.NodeID, signBytes []byte, signature ch
 	return chain.PublicKey(signer).Verify(signBytes, signature)
 }
 
-func (d driver) ResolvePower(node mesh.NodeID, credential []byte) (int64, error) {
-	return d.host.ResolvePower(p2p.ID(node), credential)
+func (d driver) ResolveStakes(node mesh.NodeID, credential []byte) (stakes []mesh.Stake, err error) {
+	addresses, err := d.host.ResolveValidators(p2p.ID(node), credential)
+	for _, address := range addresses {
+		if index, isMember := d.validators.IndexOf(address); isMember {
+			stakes = append(stakes, mesh.Stake{Validator: address, Power: d.validators.At(index).Power})
+		}
+	}
+	return stakes, err
 }

@@ -22,6 +22,8 @@ const (
 // NodeOptions describes a node.
 type NodeOptions struct {
 	Power int64
+	// Validator is the key that has Power. It defaults to one that no other node has.
+	Validator chain.Address
 	// UplinkRate is in bytes per second. It defaults to 100 Mbit/s.
 	UplinkRate float64
 	// IsPrivate clears Self.IsPublic. IsGuarded does that too, and makes every peer the node's sentry.
@@ -212,14 +214,14 @@ func (driver) VerifySignature(signer mesh.NodeID, signBytes []byte, signature ch
 	return signature == ComputeSignature(signer, signBytes)
 }
 
-func (d driver) ResolvePower(id mesh.NodeID, credential []byte) (int64, error) {
+func (d driver) ResolveStakes(id mesh.NodeID, credential []byte) ([]mesh.Stake, error) {
 	if len(credential) == 0 {
-		return 0, nil
+		return nil, nil
 	}
 	if node := d.network.nodesByID[id]; node != nil && bytes.Equal(credential, node.getCredential()) {
-		return node.Power, nil
+		return []mesh.Stake{{Validator: cmp.Or(node.Validator, chain.Address(id[:])), Power: node.Power}}, nil
 	}
-	return 0, fmt.Errorf("credential %x is not that of node %v", credential, id)
+	return nil, fmt.Errorf("credential %x is not that of node %v", credential, id)
 }
 
 // ComputeSignature returns what the node signer gets from Sign.
