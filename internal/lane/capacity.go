@@ -61,7 +61,7 @@ func (c *capacity) updateRates(load float64) {
 	rate := float64(c.observedBytes) / tickInterval.Seconds()
 	c.observedRate, c.observedBytes = max(rate, (rate+c.observedRate)/2), 0
 	if load > targetLoad {
-		c.rateLimit = min(c.rateLimit, c.observedRate*targetLoad/load)
+		c.rateLimit = min(c.rateLimit, c.observedRate) * targetLoad / load
 	} else {
 		c.rateLimit *= 1 + (targetLoad-load)/2
 	}
