@@ -21,8 +21,11 @@ const (
 	answerTimeout = 400 * time.Millisecond
 	// raceMargin is the time for a candidate to send its backlog. After that and a round trip, the next batch decides.
 	raceMargin = 20 * time.Millisecond
-	// lossyWindowBytes is about the congestion window of TCP at a packet loss of 1%.
-	lossyWindowBytes = 12 << 10
+	// A node starts one bypass in each bypassInterval, after a burst. When a lane is late in a whole region, all of its
+	// nodes would otherwise fill their distant connections with copies. The limit ends after a stall of maxBypassDelay.
+	bypassInterval   = 4 * time.Second
+	bypassBurstCount = 2
+	maxBypassDelay   = 1500 * time.Millisecond
 	// maxHandicap bounds the delay that a peer can gain by reporting a low load.
 	maxHandicap = 60 * time.Millisecond
 	// retryDelay is the time between the end of a subscription and a repair over the same edge. The other two apply
@@ -59,6 +62,12 @@ func (e *edge) isSource() bool { return e == e.lane.parent || e == e.lane.candid
 // requiresSkip reports whether the peer no longer retains the batch after this node's tip.
 func (e *edge) requiresSkip() bool { return e.lane.last != nil && e.expiredTip > e.lane.getTip() }
 
+// isBypass reports whether a subscription would use a distant connection although the parent is near.
+func (e *edge) isBypass() bool {
+	parent := e.lane.parent
+	return e.isWindowLimited() && parent != nil && parent.peer.IsUsable() && !parent.isWindowLimited() && !parent.isAhead()
+}
+
 // isIndependent reports whether the peer seems not to get its batches through this node.
 func (e *edge) isIndependent() bool {
 	return !e.isChild && (e.getLead()+e.peer.RoundTrip/2 >= 0 || e.tip > 0 && e.hopCount <= e.lane.path.hopCount)
@@ -90,6 +99,9 @@ func (t *Trees) computeRepairTime(source *edge) time.Duration {
 	repairAt := source.awaitedSince
 	if parent := source.lane.parent; parent != nil && parent.peer.IsUsable() {
 		repairAt += delay
+	}
+	if source.isBypass() {
+		repairAt = max(repairAt, min(t.bypassAt, source.lane.advancedAt+maxBypassDelay))
 	}
 	if !source.hasSlot {
 		repairAt += delay
@@ -136,7 +148,8 @@ func (t *Trees) repairLane(followed *lane) {
 			t.cancelSubscription(candidate, 0)
 		}
 		t.subscribeAt(t.selectSource(followed, func(e *edge) bool {
-			return isEligible(e) && !e.hasEndedWithin(retryDelay, now) && (!e.requiresSkip() || t.computeRepairTime(e) <= now)
+			return isEligible(e) && !e.hasEndedWithin(retryDelay, now) &&
+				(!e.requiresSkip() && !e.isBypass() || t.computeRepairTime(e) <= now)
 		}), true)
 	case repairAt != mesh.Never:
 		followed.repairTimer.FireWithin(repairAt - now)
@@ -199,7 +212,7 @@ func (t *Trees) startTrials() {
 				if gain > bestGain && other != followed.parent && other.hasSlot && !other.requiresSkip() &&
 					other.isIndependent() && other.getLead()+other.computeHandicap() > 0 &&
 					other.peer.IsUsable() && !other.peer.isSuspect(now) &&
-					!other.hasEndedWithin(trialRetryDelay, now) {
+					!other.hasEndedWithin(trialRetryDelay, now) && (!other.isBypass() || t.bypassAt+bypassInterval <= now) {
 					best, bestGain = other, gain
 				}
 			}
@@ -215,7 +228,7 @@ func (t *Trees) startTrials() {
 // packet loss, a distant connection carries little more than one lane, so it would never catch up.
 func (e *edge) shouldOmitBacklog(now time.Duration) bool {
 	return e.hasSlot && e.lane.parent != nil && now-e.lane.advancedAt < e.peer.getAnswerTimeout() &&
-		(!e.isRepair || e.getLead() > repairDelay/2) && e.lane.byteRate*e.peer.RoundTrip.Seconds() > lossyWindowBytes/2
+		(!e.isRepair || e.getLead() > repairDelay/2) && e.isWindowLimited()
 }
 
 // subscribeAt makes source the candidate of a lane that has none.
@@ -226,6 +239,9 @@ func (t *Trees) subscribeAt(source *edge, isRepair bool) {
 		maxAge = now - followed.followedAt + JoinPeriod
 	} else if source.requiresSkip() {
 		maxAge = JoinPeriod
+	}
+	if source.isBypass() {
+		t.bypassAt = min(max(t.bypassAt, now-bypassBurstCount*bypassInterval), now) + bypassInterval
 	}
 	followed.candidate = source
 	source.peer.sourceCount++

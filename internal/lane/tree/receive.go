@@ -46,7 +46,8 @@ func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error
 		return t.handleDuplicate(source, sequence, encoded)
 	}
 	isNext := sequence == followed.getTip()+1 || source.maySkip
-	if !isNext && (!source.isSource() || !source.omitsBacklog || !followed.canHoldEarly(sequence)) {
+	isRequested := source.isSource() && source.omitsBacklog || sequence == source.pulledSequence
+	if !isNext && (!isRequested || !followed.canHoldEarly(sequence)) {
 		t.Counters.DuplicateBytes += int64(len(encoded))
 		if followed.findEarlyIndex(sequence) < 0 {
 			t.cancelSubscription(source, 0)

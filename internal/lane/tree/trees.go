@@ -46,6 +46,8 @@ type Counters struct {
 	RepairCount, TrialCount, SwitchCount int64
 	// RefusalCount counts the subscriptions that a peer refused or ended, and TimeoutCount the unanswered ones.
 	RefusalCount, TimeoutCount int64
+	// PullCount counts the requests for single batches of a backlog.
+	PullCount int64
 	// GapCount counts the times that a lane continued after batches that no peer retained.
 	GapCount int64
 }
@@ -72,6 +74,8 @@ type Trees struct {
 	measuredCounters Counters
 	// timeoutShare is the recent share of timeouts among the repairs.
 	timeoutShare float64
+	// bypassAt is the earliest time of the next bypass.
+	bypassAt time.Duration
 }
 
 // New registers the protocol with node.
@@ -171,6 +175,9 @@ func (t *Trees) runMaintenance() {
 	t.disconnectWithholders()
 	t.cancelBlockedSources()
 	t.startTrials()
+	for _, followed := range t.lanes {
+		t.pullBacklog(followed)
+	}
 	t.reportLanes()
 }
 
