@@ -8,7 +8,7 @@ import (
 const (
 	// maxChildCount bounds the children of a lane that a node invites. It accepts further repairs within its capacity.
 	maxChildCount = 8
-	// maxUplinkShare is the part of the uplink for all children, apart from each lane's first and guarded ones.
+	// maxUplinkShare is the part of the uplink for all children, apart from reserved and guarded ones.
 	maxUplinkShare = 0.5
 	// invitedCopyCount bounds the invited children, in copies of all lanes. The mean over a network is one.
 	invitedCopyCount = 2.5
@@ -17,6 +17,8 @@ const (
 	overloadedCopyCount = 1.25
 	// evictionThreshold is the served rate, as a multiple of the capacity, above which a node evicts children.
 	evictionThreshold = 1.2
+	// starvationDelay is the lag from which a heavier peer displaces a reserved child, on which a subtree depends.
+	starvationDelay = time.Second
 	// minLaneRate is the number of bytes per second that an idle lane counts for, so that its tree is balanced too.
 	minLaneRate = 4 << 10
 	// fullCost is the cost of a node that serves as much as it invites, and saturationCost that of a load of 1.
@@ -75,13 +77,21 @@ func computeLoadCost(load float64) time.Duration {
 	return time.Duration(float64(saturationCost) * math.Pow(max(0, load-freeLoad)/(1-freeLoad), 2))
 }
 
-// hasSlot reserves one child for each lane, so that no tree ends at a full node.
+// getReservedCount returns the number of children that need no capacity. No tree then ends at a full node, or depends
+// on a single child of its owner.
+func (l *lane) getReservedCount() int {
+	if l.isOwn {
+		return 2
+	}
+	return 1
+}
+
 func (t *Trees) hasSlot(followed *lane) bool {
 	limit := t.computeInvitedRate()
 	if followed.isOwn {
 		limit = t.computeCapacity()
 	}
-	return followed.childCount == 0 ||
+	return followed.childCount < followed.getReservedCount() ||
 		followed.childCount < maxChildCount && t.budget.servedRate+followed.getRate() <= limit
 }
 
@@ -108,11 +118,11 @@ func (t *Trees) updateBudget(elapsed time.Duration) {
 	}
 }
 
-// findLightestChild returns the child with the least power, or nil. It spares guarded peers, and the only child of
-// each lane other than contested.
+// findLightestChild returns the child with the least power, or nil. It spares guarded peers, and the reserved
+// children of each lane other than contested.
 func (t *Trees) findLightestChild(contested *lane) (lightest *edge) {
 	for _, followed := range t.lanes {
-		if followed.childCount == 1 && followed != contested {
+		if followed.childCount <= followed.getReservedCount() && followed != contested {
 			continue
 		}
 		for _, child := range followed.edges {
@@ -135,7 +145,11 @@ func (t *Trees) admitChild(child *edge, isRepair bool) bool {
 	if t.budget.servedRate+child.lane.getRate() <= t.computeCapacity() {
 		return true
 	}
-	lightest := t.findLightestChild(child.lane)
+	var contested *lane
+	if t.mesh.Now()-child.lane.findRecord(child.sentTip+1).storedAt > starvationDelay {
+		contested = child.lane
+	}
+	lightest := t.findLightestChild(contested)
 	if lightest == nil || lightest.peer.Power >= child.peer.Power {
 		return false
 	}

@@ -31,12 +31,6 @@ func (t *Trees) sendNextBatch(child *edge) int {
 		return 0
 	}
 	child.sentTip, child.isAnswerDue = next.Sequence, false
-	t.sendBatch(child, next)
-	return len(next.Encoded)
-}
-
-func (t *Trees) sendBatch(child *edge, next *record) {
-	followed := child.lane
 	header := appendDuration(append(make([]byte, 0, 2+pathBytes), kindBatch, followed.alias), followed.path.delay)
 	header = append(header, followed.path.hopCount, encodeBool(followed.path.hasLeftSite))
 	t.sendMessage(child.peer.Peer, 0, header, next.Encoded)
@@ -45,6 +39,7 @@ func (t *Trees) sendBatch(child *edge, next *record) {
 	if t.isUplinkBusy() {
 		t.pacingTimer.Reset(t.budget.uplinkFreeAt - t.mesh.Now() - maxBurstDuration/2)
 	}
+	return len(next.Encoded)
 }
 
 // advanceCursor sends one batch, and reports whether it did. It ends the subscription of a child that is silent, or

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -274,5 +275,45 @@ func TestSkipOnlyExpiredBatches(t *testing.T) {
 		if gapCount := c.members[1].Counters.GapCount; gapCount != expectedGapCount {
 			t.Errorf("outage of %v leaves %d gaps, expected %d", outage, gapCount, expectedGapCount)
 		}
+	}
+}
+
+func TestKeepPeerWhoseBatchesExpireBeforeRequest(t *testing.T) {
+	// The joiner's request takes a second, so some of these joins span the expiry.
+	for delay := RetentionPeriod - 3*time.Second; delay < RetentionPeriod; delay += 500 * time.Millisecond {
+		c := newGraphCluster(t, 2)
+		owner, joiner := c.members[0], c.members[1]
+		id := owner.extendLane(owner.openLane(), 1).Lane
+		c.Run(delay)
+		joiner.laneFaults[id] = errors.New("not followed yet")
+		c.Connect(owner.Node, joiner.Node, time.Second)
+		c.Run(time.Second)
+		delete(joiner.laneFaults, id)
+		c.Run(2 * withholdingTimeout)
+		c.checkInvariants()
+	}
+}
+
+func TestSwitchToDistantParentWithoutItsBacklog(t *testing.T) {
+	c := newLineCluster(t, 3)
+	child := c.members[2]
+	id := c.members[0].startLane(10_000)
+	c.Run(time.Second)
+	c.Connect(c.Nodes[0], child.Node, 200*time.Millisecond)
+	c.Run(5 * time.Second)
+	// The parent falls behind without a stall, while the owner is suspect.
+	child.neighbors[1].addPenalty(toleratedPenalty+3*time.Second, child.Mesh.Now())
+	for step := range 10 {
+		c.members[1].delayMessages(time.Duration(step) * 70 * time.Millisecond)
+		c.Run(250 * time.Millisecond)
+	}
+	followed := child.lanesByID[id]
+	if !c.RunUntil(2*time.Second, func() bool { return len(followed.earlyArrivals) > 0 }) {
+		t.Fatal("no batch arrived before its predecessor")
+	}
+	c.Run(2 * time.Second)
+	c.requireDelivery(150 * time.Millisecond)
+	if count := uint64(len(child.delivered[id])); count != followed.getTip() {
+		t.Fatalf("child got %d of %d batches", count, followed.getTip())
 	}
 }

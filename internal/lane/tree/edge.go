@@ -23,8 +23,6 @@ type neighbor struct {
 	// sourceCount is the number of this node's subscriptions at the peer.
 	sourceCount int
 	reputation
-	// pullsEndAt estimates when the peer will have answered all pulls.
-	pullsEndAt time.Duration
 	// fetchedBytes is the size of the batches that the peer has fetched in this maintenanceInterval.
 	fetchedBytes int
 }
@@ -44,8 +42,6 @@ type edge struct {
 	claim
 	// receivedTip is the sequence number up to which a batch from the peer is no answer to a subscription.
 	receivedTip uint64
-	// pulledSequence is that of the last batch that this node has pulled from the peer.
-	pulledSequence uint64
 }
 
 func (n *neighbor) getEdge(alias byte) (*edge, error) {

@@ -21,8 +21,6 @@ type lane struct {
 	remoteTip uint64
 	// earlyArrivals wait for their predecessors.
 	earlyArrivals []arrival
-	// pulledTip is the highest sequence number that this node has pulled.
-	pulledTip uint64
 
 	// edges belong to the peers that have announced the lane.
 	edges []*edge

@@ -30,8 +30,6 @@ const (
 	kindRefusal
 	// kindBatch: the sender's path (duration, hop count, hasLeftSite), batch.
 	kindBatch
-	// kindPull requests one batch, without a subscription: its sequence number (8 bytes).
-	kindPull
 	// kindConflict: the summaries of two batches that cannot be in one lane.
 	kindConflict
 	// kindSubmission: isStaked (1 byte), size of the route (1 byte), route, payload.
@@ -50,7 +48,6 @@ const (
 var minPayloadBytes = [kindCount]int{
 	kindAnnouncement: laneIDBytes, kindFetchRequest: hashBytes, kindFetchResponse: hashBytes, kindSubscription: 11,
 	kindBatch: pathBytes + batch.HeaderBytes, kindConflict: 2 * len(batch.Summary{}), kindSubmission: 2, kindReply: 5,
-	kindPull: 8,
 }
 
 func (t *Trees) sendMessage(to *mesh.Peer, maxDelay time.Duration, parts ...[]byte) {
@@ -95,8 +92,6 @@ func (t *Trees) handleLaneMessage(source *edge, kind byte, payload []byte) error
 		t.handleRefusal(source)
 	case kindBatch:
 		return t.handleBatch(source, path{decodeDuration(payload), payload[2], payload[3] != 0}, payload[pathBytes:])
-	case kindPull:
-		t.handlePull(source, binary.BigEndian.Uint64(payload))
 	case kindConflict:
 		return t.handleConflict(source.lane, payload)
 	case kindSubmission:

@@ -42,12 +42,17 @@ func (l *lane) canHoldEarly(sequence uint64) bool {
 
 func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error {
 	followed, sequence := source.lane, batch.PeekSequence(encoded)
+	if sequence > source.receivedTip {
+		source.claim, source.receivedTip = claim{}, sequence
+		if sequence <= followed.getTip() {
+			source.activeAt = t.mesh.Now()
+		}
+	}
 	if sequence <= followed.getTip() {
 		return t.handleDuplicate(source, sequence, encoded)
 	}
 	isNext := sequence == followed.getTip()+1 || source.maySkip
-	isRequested := source.isSource() && source.omitsBacklog || sequence == source.pulledSequence
-	if !isNext && (!isRequested || !followed.canHoldEarly(sequence)) {
+	if !isNext && (!source.isSource() || !source.omitsBacklog || !followed.canHoldEarly(sequence)) {
 		t.Counters.DuplicateBytes += int64(len(encoded))
 		if followed.findEarlyIndex(sequence) < 0 {
 			t.cancelSubscription(source, 0)
@@ -58,7 +63,7 @@ func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error
 	if err != nil {
 		return err
 	}
-	source.claim, source.receivedTip, source.peer.deliveredAt = claim{}, sequence, t.mesh.Now()
+	source.peer.deliveredAt = t.mesh.Now()
 	next := arrival{received, source, senderPath.addHop(source.peer.Peer)}
 	if !isNext {
 		followed.earlyArrivals = append(followed.earlyArrivals, next)
@@ -77,9 +82,6 @@ func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error
 
 func (t *Trees) handleDuplicate(source *edge, sequence uint64, encoded []byte) error {
 	t.Counters.DuplicateBytes += int64(len(encoded))
-	if sequence > source.receivedTip {
-		source.claim, source.receivedTip, source.activeAt = claim{}, sequence, t.mesh.Now()
-	}
 	held := source.lane.findRecord(sequence)
 	if held == nil {
 		return nil

@@ -36,9 +36,11 @@ func (r *reputation) hasDeliveredWithin(period, now time.Duration) bool {
 
 // claim opens when a peer that is ahead has a subscription, and lasts until its next batch, even if that ends earlier.
 type claim struct {
-	isClaimOpen, isRefused bool
-	claimedAt              time.Duration
-	claimedTip             uint64
+	isClaimOpen bool
+	// isExcused is set unless the peer owes the answer to a repair.
+	isExcused  bool
+	claimedAt  time.Duration
+	claimedTip uint64
 }
 
 func (e *edge) openClaim(now time.Duration) {
@@ -54,12 +56,13 @@ func (t *Trees) disconnectWithholders() {
 	for _, followed := range t.lanes {
 		for _, other := range followed.edges {
 			// A status follows the batches that it reports, unless the window is full.
-			if other.isSource() && other.isAhead() {
+			if other.isSource() && other.isAhead() && !other.isClaimOpen {
 				other.openClaim(now)
+				other.isExcused = true
 			}
-			// A refusal closes the claim once another peer has shown the tip to be true. So does silence, because a
-			// peer that is cut off must not be refused when it returns.
-			if other.isRefused && other.claimedTip <= followed.getTip() || !other.peer.IsUsable() {
+			// An excused claim closes once its batch has arrived from another peer, or has expired. Silence closes every
+			// claim, because a peer that is cut off must not be refused when it returns.
+			if other.isExcused && (other.claimedTip <= followed.getTip() || !other.isAhead()) || !other.peer.IsUsable() {
 				other.claim = claim{}
 			}
 			if other.isClaimOpen && now-max(other.claimedAt, other.peer.deliveredAt) > withholdingTimeout {

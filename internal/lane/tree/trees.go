@@ -46,8 +46,6 @@ type Counters struct {
 	RepairCount, TrialCount, SwitchCount int64
 	// RefusalCount counts the subscriptions that a peer refused or ended, and TimeoutCount the unanswered ones.
 	RefusalCount, TimeoutCount int64
-	// PullCount counts the requests for single batches of a backlog.
-	PullCount int64
 	// GapCount counts the times that a lane continued after batches that no peer retained.
 	GapCount int64
 }
@@ -175,9 +173,6 @@ func (t *Trees) runMaintenance() {
 	t.disconnectWithholders()
 	t.cancelBlockedSources()
 	t.startTrials()
-	for _, followed := range t.lanes {
-		t.pullBacklog(followed)
-	}
 	t.reportLanes()
 }
 
