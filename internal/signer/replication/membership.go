@@ -44,12 +44,16 @@ func (r *Replica) repeatJoins() {
 	}
 }
 
-func (r *Replica) sendJoinsTo(peer *peer, key *keyState) {
-	if peer.isAlive(peer.process, r.now) {
-		for _, join := range key.ListJoinRequests(peer.index, peer.process) {
-			r.sendJoin(peer, join)
-		}
+// sendJoinsTo reports whether it has sent a Join.
+func (r *Replica) sendJoinsTo(peer *peer, key *keyState) bool {
+	if !peer.isAlive(peer.process, r.now) {
+		return false
 	}
+	joins := key.ListJoinRequests(peer.index, peer.process)
+	for _, join := range joins {
+		r.sendJoin(peer, join)
+	}
+	return len(joins) > 0
 }
 
 func (r *Replica) sendJoin(peer *peer, join protocol.Join) {

@@ -30,6 +30,8 @@ type peer struct {
 	// spareVotes is an empty buffer for the next frame.
 	spareVotes           []protocol.PeerVote
 	hasSentPendingClaims bool
+	// joinQueue lists, once each, the keys whose Joins the resynchronization has yet to send. Some may have been removed.
+	joinQueue []*keyState
 }
 
 type peerProcess struct {
@@ -114,17 +116,6 @@ func (r *Replica) HandlePeerConnected(now time.Duration, index int) {
 	r.now = now
 	if peer := r.findPeer(index); peer != nil {
 		r.resynchronizePeer(peer)
-	}
-}
-
-func (r *Replica) resynchronizePeer(peer *peer) {
-	clear(peer.known)
-	r.sendHeartbeat(peer)
-	r.sendPendingClaims(peer)
-	for _, key := range r.activeKeys {
-		r.repeatLease(peer, key)
-		r.sendJoinsTo(peer, key)
-		r.forwardOpenVotes(peer, key)
 	}
 }
 

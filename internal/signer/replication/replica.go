@@ -264,6 +264,7 @@ func (r *Replica) HandleTick(now time.Duration) {
 	r.nextHeartbeat = now + heartbeatInterval
 	for _, peer := range r.peers {
 		r.sendHeartbeat(peer)
+		r.sendQueuedJoins(peer)
 	}
 	r.repeatJoins()
 	r.concludeQueries()

@@ -37,9 +37,8 @@ func TestOtherNodesAreAskedToUploadWhenFirstOnesStaySilent(t *testing.T) {
 
 func TestRepeatedJoinsAreSpreadOverHeartbeats(t *testing.T) {
 	const keyCount, heartbeatCount = 600, 38
-	world := signertest.NewWorld(t)
-	a := world.NewCluster("main", 3, false, newKeys(keyCount)...).Replicas[indexA]
-	world.Settle()
+	a := startFencedCluster(t, newKeys(keyCount))
+	world := a.Cluster.World
 	joined := map[protocol.KeyID]bool{}
 	for range heartbeatCount {
 		world.Now += 250 * time.Millisecond
