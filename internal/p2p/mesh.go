@@ -87,7 +87,6 @@ func (m *meshTopology) maintain(ctx context.Context) {
 				conn.checkLiveness(false)
 			}
 			m.host.updateNearestPeers()
-			m.host.pacer.probeSaturation()
 			m.updateCredential()
 		}
 	}

@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -36,14 +35,10 @@ type pacer struct {
 	// releasedAt is the time of the last release, or a later one without a backlog.
 	releasedAt time.Duration
 	estimator  rateEstimator
-	saturation saturationMeter
-	// scheduledBytes counts all messages. It needs no mutex.
-	scheduledBytes atomic.Int64
 }
 
 func newPacer(host *Host) *pacer {
 	p := &pacer{host: host, estimator: rateEstimator{bytesPerSecond: initialBytesPerSecond}}
-	p.saturation.limit = maxBytesPerSecond
 	p.timer = time.AfterFunc(time.Hour, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -55,7 +50,6 @@ func newPacer(host *Host) *pacer {
 
 // schedule lets conn send the message that it has just queued, now or later.
 func (p *pacer) schedule(conn *connection, priority Priority, messageBytes int) {
-	p.scheduledBytes.Add(int64(messageBytes))
 	isUrgent := priority == PriorityHigh || messageBytes <= maxUnpacedBytes
 	if isUrgent {
 		conn.releaseFrames(priority, countFrames(messageBytes))
@@ -115,26 +109,11 @@ func (p *pacer) recordPong(pong pong) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.estimator.recordPong(pong)
-	p.saturation.recordPong(pong)
-}
-
-// probeSaturation is called at each tick of a mesh. Its result does not slow the pacer, whose own queue it cannot see.
-func (p *pacer) probeSaturation() {
-	var probedPeers []ID
-	for _, conn := range *p.host.nearestPeers.Load() {
-		probedPeers = append(probedPeers, conn.ID)
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.saturation.sentBytes = int(p.scheduledBytes.Load())
-	if now := p.host.getUptime(); p.saturation.advanceTick(now, probedPeers) {
-		p.host.pingNearestPeers(now)
-	}
 }
 
 // GetUplinkRate returns the estimated bytes per second that this node can send.
 func (h *Host) GetUplinkRate() float64 {
 	h.pacer.mutex.Lock()
 	defer h.pacer.mutex.Unlock()
-	return min(h.pacer.estimator.bytesPerSecond, h.pacer.saturation.limit)
+	return h.pacer.estimator.bytesPerSecond
 }
