@@ -115,6 +115,9 @@ func TestConnectValidatorsAmongManyEarlierNodes(t *testing.T) {
 					n.runFor(5 * time.Second)
 				}
 				n.requireMesh(honest, regularSlotCount-openSlotCount-maxSharingNodes)
+				require.Less(n, n.countLinks(func(dialer, acceptor *testNode) bool {
+					return dialer.index < len(honest) && acceptor.index >= len(honest)
+				}), (openSlotCount+2)*len(honest), "the last validator has a share, and a node without peers dials anyone")
 				n.requireMesh(n.nodes, minPeerCount)
 			})
 		})
