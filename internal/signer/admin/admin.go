@@ -75,10 +75,10 @@ func (a *Admin) findKeys(names []string) ([]registry.Key, error) {
 	if len(names) == 0 {
 		return contents.ListKeys(), nil
 	}
-	keys := make([]registry.Key, len(names))
+	keys, keyIndex := make([]registry.Key, len(names)), contents.NewKeyIndex()
 	for index, name := range names {
 		var err error
-		if keys[index], err = contents.FindKey(name); err != nil {
+		if keys[index], err = keyIndex.FindKey(name); err != nil {
 			return nil, err
 		}
 	}

@@ -113,8 +113,9 @@ func (a *Admin) addNodeCredentials(
 ) ([]client.Credential, error) {
 	subjects := make([]pki.Subject, len(nodes))
 	keys, privateKeys := make([]registry.Key, len(nodes)), make([][]byte, len(nodes))
+	keyIndex := contents.NewKeyIndex()
 	for index, node := range nodes {
-		key, err := contents.FindKey(node.Key)
+		key, err := keyIndex.FindKey(node.Key)
 		if err != nil {
 			return nil, err
 		}

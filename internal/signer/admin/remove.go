@@ -21,8 +21,9 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 		return nil, err
 	}
 	err = a.applyCheckedChange(ctx, func(current *registry.Registry, status Status, next *change) error {
+		keyIndex := current.NewKeyIndex()
 		for _, name := range names {
-			key, err := current.FindKey(name)
+			key, err := keyIndex.FindKey(name)
 			if errors.Is(err, registry.ErrRemoved) {
 				continue
 			}
@@ -97,8 +98,9 @@ func (a *Admin) checkRemovedKeys(ctx context.Context, options MigrateOptions) (a
 	}
 	reader, removedCount := a.newReader(), 0
 	reader.refreshView(ctx)
+	keyIndex := a.GetRegistry().NewKeyIndex()
 	for _, name := range names {
-		key, err := a.GetRegistry().FindKey(name)
+		key, err := keyIndex.FindKey(name)
 		current := reader.GetRegistry().Keys[key.ID()]
 		if err != nil || !current.Removed {
 			continue

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -86,10 +88,15 @@ func (r *Registry) ListKeys() []Key {
 	return keys
 }
 
-// FindKey returns the key with the given name, public key or address.
+// FindKey returns the key with the given name, public key or address. It visits every key, so a loop uses KeyIndex.
 func (r *Registry) FindKey(selector string) (Key, error) {
+	return r.selectKey(maps.Values(r.Keys), selector)
+}
+
+// selectKey returns the one of candidates that matches selector.
+func (r *Registry) selectKey(candidates iter.Seq[Key], selector string) (Key, error) {
 	var matches, removed []Key
-	for _, key := range r.Keys {
+	for key := range candidates {
 		switch {
 		case !key.matches(selector):
 		case key.Removed:
