@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -18,8 +19,9 @@ const (
 	// maxHandshakeCount limits sockets that have not authenticated yet. One more is closed at once.
 	maxHandshakeCount = 2048
 	// maxNodeConnectionCount is the number of open connections at which nodes are refused. Peers and
-	// administrators are refused later, so that nodes cannot lock them out.
-	maxNodeConnectionCount = 8192
+	// administrators are refused later, so that nodes cannot lock them out. It allows each key a primary, a standby, and a
+	// connection that replaces one which has not timed out yet.
+	maxNodeConnectionCount = 3 * registry.MaxKeyCount
 	maxConnectionCount     = maxNodeConnectionCount + 256
 	acceptRetryInterval    = 50 * time.Millisecond
 )
