@@ -18,13 +18,11 @@ const (
 	answerTimeout = 400 * time.Millisecond
 	// lossyWindowBytes is about the congestion window of TCP at a packet loss of 1%.
 	lossyWindowBytes = 12 << 10
-	// Above toleratedDuplicateShare, a node starts one bypass in each bypassInterval, after a burst. When a lane is late
-	// in a whole region, all of its nodes would otherwise fill their distant connections with copies. The limit ends
-	// after a stall of maxBypassDelay.
-	toleratedDuplicateShare = 0.05
-	bypassInterval          = 4 * time.Second
-	bypassBurstCount        = 2
-	maxBypassDelay          = 1500 * time.Millisecond
+	// A node starts one bypass in each bypassInterval, after a burst. When a lane is late in a whole region, all of its
+	// nodes would otherwise fill their distant connections with copies. The limit ends after a stall of maxBypassDelay.
+	bypassInterval   = 4 * time.Second
+	bypassBurstCount = 2
+	maxBypassDelay   = 1500 * time.Millisecond
 	// maxHandicap bounds the delay that a peer can gain by reporting a low load.
 	maxHandicap = 60 * time.Millisecond
 	// retryDelay is the time between the end of a subscription and a repair over the same edge. The other two apply

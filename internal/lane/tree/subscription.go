@@ -44,7 +44,7 @@ func (t *Trees) subscribeAt(source *edge, isRepair bool) {
 	} else if source.requiresSkip() {
 		maxAge = JoinPeriod
 	}
-	if source.isBypass() && t.duplicateShare > toleratedDuplicateShare {
+	if source.isBypass() {
 		t.bypassAt = min(max(t.bypassAt, now-bypassBurstCount*bypassInterval), now) + bypassInterval
 	}
 	followed.candidate = source
