@@ -30,6 +30,7 @@ unless it says otherwise. Package `lane` changed between some rows, as marked.
 |---|---|---|---|---|---|
 | The first copy wins a race | 64%; 84 to 86% | 0.78 to 0.79 | 1.3 to 2.1% | 3.6 to 3.7 | 0.7 to 1.3 |
 | A less loaded candidate may be 60 ms later, and load costs more | 65%; 73 to 75% | 0.81 to 0.99 | 2.9 to 3.6% | 3.9 to 4.1 | 2.5 to 3.1 |
+| **All kept changes below,** and a load up to 60% costs nothing; newer `lane` | 66 to 67%; 76 to 77% | 0.75 to 0.82 | 2.2 to 3.4% | 3.8 to 4.1 | 1.9 to 3.0 |
 
 The first version had a cost for load, but a cheaper and slower candidate always lost its race.
 
@@ -72,7 +73,8 @@ An owner that evicted all children but one could leave its whole tree behind a s
 ## Open
 
 - **At 1% loss and 10,000 tx/s, the distant region falls further and further behind.** A lane's rate equals what one connection carries, so more lanes
-  are the next option. At 7,000 tx/s, a quorum has a p99 of 0.6 to 0.8 s, but the last node has 6 to 7 s, and one did not catch up.
+  are the next option. At 7,000 tx/s, a quorum has a p99 of 0.6 to 1.0 s. The last node had 1.6 to 3.1 s in one run. In another it had 6 to 7 s,
+  and one node did not catch up. The cause is unknown; some nodes have only two peers in their region.
 - A region that is cut off for 10 s misses the batches that have expired by then. Its own transactions reach a quorum about 10 s after the cut ends.
 - With half of the stake at 30 Mbit/s and 10,000 tx/s, the latency is 0.8 s (first version). The transport does not detect that rate under steady
   writes, so the pacing and the limit on children do not apply there.
