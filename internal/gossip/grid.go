@@ -187,5 +187,6 @@ func (g *grid) selectRoots(now time.Duration, usable []p2p.ID, busy []chain.Addr
 	for index := range chunkCount - len(suspects) {
 		roots = append(roots, usable[index%len(usable)])
 	}
-	return append(roots, suspects...)
+	// In order, a multiple of ColumnCount relays would each get chunks of one column, which some nodes do not receive.
+	return append(shuffleIDs(roots), suspects...)
 }

@@ -239,3 +239,17 @@ func TestOnlyABusySlowLinkIsSaturated(t *testing.T) {
 		require.Equal(t, test.expected, detector.isSaturated(chunkCount*chunkBytes, time.Second), name)
 	}
 }
+
+// A node that subscribes to none of a root's columns takes that root for a withholder.
+func TestChunksOfOneRootAreInSeveralColumns(t *testing.T) {
+	node := newIsolatedNode(t, chaintest.NewChain(1))
+	relays := make([]p2p.ID, p2p.ColumnCount)
+	for index := range relays {
+		relays[index][0] = byte(index + 1)
+	}
+	columnsByRoot := map[[2]int]bool{}
+	for index, root := range node.grid.selectRoots(0, relays, nil, 8*len(relays)) {
+		columnsByRoot[[2]int{int(root[0]), getColumn(1, index)}] = true
+	}
+	require.Greater(t, len(columnsByRoot), 3*len(relays))
+}
