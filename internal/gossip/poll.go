@@ -231,6 +231,9 @@ func (p *poller) acceptStatements(checks []statementCheck) map[*request][]Statem
 		}
 		accepted := acceptedStatement{check.node, check.getContent()}
 		check.poll.accepted[validator] = append(check.poll.accepted[validator], accepted)
+		if check.CanVote {
+			delete(p.unansweredSince, validator)
+		}
 		if check.poll.isForwarded {
 			check.poll.statements = append(check.poll.statements, check.signedStatement)
 		}

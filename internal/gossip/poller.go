@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"maps"
@@ -28,8 +29,10 @@ const (
 	severeOverloadDelay = 2 * time.Second
 	overloadPollPeriod  = 16 * time.Second
 	maxUrgentPolls      = 2
-	// A partial poll asks the heaviest connected validators, up to partialPollPercent of the power.
+	// A partial poll asks the heaviest connected validators, up to partialPollPercent of the power. One that has not
+	// stated within statementTimeout that it can vote is still asked, but its power does not count.
 	partialPollPercent = 75
+	statementTimeout   = 500 * time.Millisecond
 	// Challenges wait for batchDelay, or until getBatchInterval after the last poll, and then share one poll.
 	batchDelay       = 10 * time.Millisecond
 	minBatchInterval = 150 * time.Millisecond
@@ -69,6 +72,8 @@ type poller struct {
 	floodedNonces *simplelru.LRU[chain.Hash, struct{}]
 	// replayable holds each validator's last statement, for Hooks.ClaimsAllReachable only.
 	replayable map[chain.Address]signedStatement
+	// unansweredSince holds, per validator of the last partial poll, the first such poll since it stated that it can vote.
+	unansweredSince map[chain.Address]time.Duration
 	// lastRequest is this node's latest own challenge in the current demand, or nil.
 	lastRequest *request
 	// isRenewed is set from a proposal or decision until the next challenge, which then needs only a quorum.
@@ -326,15 +331,22 @@ func (p *poller) listPolledPeers(isPartial bool) (peers []p2p.ID) {
 		return p.router.listPeers(func(p2p.Peer) bool { return true })
 	}
 	validators, power := p.state.Load().Validators, int64(0)
+	now, timeout := p.readBootClock(), statementTimeout+2*p.host.GetOverloadDelay()
+	unansweredSince := map[chain.Address]time.Duration{}
 	for index := range validators.Len() {
 		if validators.HasQuorum(power) && power >= validators.TotalPower()/100*partialPollPercent {
 			break
 		}
-		if nodes := p.host.GetValidatorPeers(validators.At(index).Address); len(nodes) > 0 {
+		validator := validators.At(index)
+		if nodes := p.host.GetValidatorPeers(validator.Address); len(nodes) > 0 {
 			peers = append(peers, nodes...)
-			power += validators.At(index).Power
+			unansweredSince[validator.Address] = cmp.Or(p.unansweredSince[validator.Address], now)
+			if now-unansweredSince[validator.Address] < timeout {
+				power += validator.Power
+			}
 		}
 	}
+	p.unansweredSince = unansweredSince
 	return peers
 }
 

@@ -82,3 +82,33 @@ func TestChosenNoncesGainNoRedundantFloods(t *testing.T) {
 		require.Eventually(t, func() bool { return isFlooded(nonce) }, p2ptest.Timeout, time.Millisecond)
 	})
 }
+
+// After a power loss, connections stay open for seconds. A decided block waits until a poll reaches a quorum.
+func TestPartialPollReplacesValidatorsThatDoNotAnswer(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T) {
+		const nodeCount, collector = 20, 0
+		network := startNetwork(t, nodeCount)
+		network.waitUntil([]int{collector}, "all peers", func(_ int, node testNode) bool {
+			return len(node.host.Peers()) == nodeCount-1
+		})
+		polls := network.nodes[collector].statements
+		countPolledPeers := func() int {
+			polls.mutex.Lock()
+			defer polls.mutex.Unlock()
+			started := polls.startPoll(polls.readBootClock(), []*request{{nonce: drawNonce(), isPartial: true}})
+			polls.sendChallenges(started, gossippb.Scope_SCOPE_COLLECT)
+			return len(started.allowances)
+		}
+		initialCount := countPolledPeers()
+		for _, unableCount := range []int{0, 3, 0} {
+			for index := 1; index <= 3; index++ {
+				network.nodes[index].SetOwnStatement(Statement{CanVote: index > unableCount})
+			}
+			for range 2 {
+				time.Sleep(challengeInterval)
+				countPolledPeers()
+			}
+			require.Equal(t, initialCount+unableCount, countPolledPeers())
+		}
+	})
+}
