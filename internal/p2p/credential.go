@@ -197,17 +197,11 @@ func (h *Host) GetPower() int64 {
 }
 
 // ResolveValidators returns the distinct keys that encoded, the GetCredential of node, proves. The heaviest is first.
+// Any number of nodes can prove one key, so a caller that ranks several nodes must count each key once.
 func (h *Host) ResolveValidators(node ID, encoded []byte) ([]chain.Address, error) {
 	verified, err := h.verifyCredential(node, encoded)
 	if err != nil {
 		return nil, err
 	}
 	return verified.validators, nil
-}
-
-// ResolvePower returns the current power of ResolveValidators. Each node of a validator resolves to all of its power,
-// so a caller that ranks several nodes must count each validator once.
-func (h *Host) ResolvePower(node ID, encoded []byte) (int64, error) {
-	validators, err := h.ResolveValidators(node, encoded)
-	return overlay.SumPower(h.validators.Load(), validators...), err
 }

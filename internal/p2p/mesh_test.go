@@ -81,7 +81,7 @@ func TestSentryInheritsPowerWhileConnected(t *testing.T) {
 	require.EqualValues(t, 23, sentry.GetPower())
 	require.Len(t, guarded.Peers(), 1)
 	require.False(t, guarded.IsPublic())
-	_, err := guarded.ResolvePower(stranger.ID(), sentry.GetCredential())
+	_, err := guarded.ResolveValidators(stranger.ID(), sentry.GetCredential())
 	require.ErrorContains(t, err, "invalid signature", "the appointment names another sentry")
 	stops[2]()
 	waitUntil(t, func() bool { return isConnected(stranger, sentry) && stranger.GetPeerPower(sentry.ID()) == 0 })
@@ -98,19 +98,19 @@ func TestCredentialProvesHeaviestKeys(t *testing.T) {
 	})
 	const expectedPower = 60*1000 + 66
 	owner, verifier, encoded := hosts[0], hosts[1], hosts[0].GetCredential()
-	power, err := verifier.ResolvePower(owner.ID(), encoded)
+	validators, err := verifier.ResolveValidators(owner.ID(), encoded)
 	require.NoError(t, err)
-	require.EqualValues(t, expectedPower, power)
+	require.EqualValues(t, expectedPower, overlay.SumPower(testChain.State.Validators, validators...))
 	runHosts(t, hosts)
 	waitUntil(t, func() bool { return verifier.GetPeerPower(owner.ID()) == expectedPower })
 
-	_, err = verifier.ResolvePower(verifier.ID(), encoded)
+	_, err = verifier.ResolveValidators(verifier.ID(), encoded)
 	require.ErrorContains(t, err, "invalid signature", "the credential names another node")
 	forged := slices.Clone(encoded)
 	forged[len(forged)-40] ^= 1
-	_, err = verifier.ResolvePower(owner.ID(), forged)
+	_, err = verifier.ResolveValidators(owner.ID(), forged)
 	require.ErrorContains(t, err, "invalid signature", "the last key has not signed")
-	_, err = verifier.ResolvePower(owner.ID(), slices.Concat(encoded, encoded))
+	_, err = verifier.ResolveValidators(owner.ID(), slices.Concat(encoded, encoded))
 	require.ErrorContains(t, err, "limit is")
 }
 
@@ -120,7 +120,7 @@ func TestRefuseCredentialThatRepeatsKey(t *testing.T) {
 		endorseByAll(options, chaintest.NewChain(1))
 	})
 	runHosts(t, hosts)
-	_, err := hosts[0].ResolvePower(hosts[0].ID(), slices.Repeat(hosts[0].GetCredential(), 2))
+	_, err := hosts[0].ResolveValidators(hosts[0].ID(), slices.Repeat(hosts[0].GetCredential(), 2))
 	require.ErrorContains(t, err, "twice")
 }
 
