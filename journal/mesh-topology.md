@@ -53,7 +53,7 @@ One of the runs at 1,060 preceded the first two fixes under "What failed".
 | The next 30 s | | 464; 684 | 172; 160 | 342; 385 |
 | All return with their address books | 0.7; 0.5 | 492; 3,153 | 301; 339 | 625; 608 |
 
-The seed bounds the cold start: it uses 1.2 s and 4.4 s of CPU, about 4 ms per node. At the end of every phase a node had 12 to 36 peers, with a
+The seed bounds the cold start: it uses 1.2 s and 4.4 s of CPU, about 4 ms per node. At the end of every phase a node had 12 to 37 peers, with a
 median of 23 to 26, and at least five within 30 ms. The diameter was 3 and 4. The network has about 3,000 and 12,000 links, so a large
 return or a healed partition replaces 40 to 55% of them within a minute. That churn was not measured under load here. The selector's own
 time is not charged; a profile of the host shows about 0.1 ms per node and second.
