@@ -4,6 +4,7 @@ package stock
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -24,6 +25,25 @@ func (n *mockNetwork) startEmptyBlocks() (stop func()) {
 		}
 	})
 	return func() { cancel(); task.Wait() }
+}
+
+// The private key serves two live chains, and the node of the first is down during the recovery.
+func TestRecoveryWaitsForAttachedKeyThatIsReused(t *testing.T) {
+	t.Parallel()
+	n := &mockNetwork{network: newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 0)}
+	n.createChain(n.parseKey(n.Run("haltsafe key generate provider --home cluster/admin --chain-id other-1 --stock")), 1)
+	n.Run(fmt.Sprintf(`haltsafe key reuse validator=provider --home cluster/admin --chain-id $CHAIN_ID --stock
+		haltsafe signer attach --home cluster/admin --key provider --replica a --privval tcp://%s:1 --rpc http://%[1]s:2`,
+		n.GetHost(0)))
+	n.startCluster("next")
+	n.killCluster("cluster")
+	const recoverScript = "haltsafe signer recover --home cluster/admin --to next/admin"
+	n.Run(recoverScript + " --prepare")
+	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+	n.Run(recoverScript + " validator")
+	output, err := n.Try(recoverScript + " --timeout 10s")
+	require.Error(t, err, output)
 }
 
 func TestRecoveryClearsOnlyStopThatPrecedesIt(t *testing.T) {

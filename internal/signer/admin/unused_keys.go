@@ -59,6 +59,10 @@ func explainWaitingKeys(
 		}
 		var statuses []*protocol.KeyStatus
 		for _, cluster := range clusters {
+			// An attachment shows that a stock chain is in use, although its node may be down.
+			if cluster.GetRegistry().FindWatchedKeys()[key.ID()] {
+				return nil
+			}
 			own := cluster.readStatuses(ctx, key)[key.ID()]
 			if !protocol.IsMajority(len(own), len(cluster.GetRegistry().Cluster.Members)) {
 				return nil
