@@ -65,6 +65,8 @@ type deployment struct {
 	// no node had either when a stock chain was resumed with a majority of the logs lost.
 	lostLogs  map[string]bool
 	lostVotes map[chain.Signature]bool
+	// hasSilentRollback means that one of lostLogs shows no sign of its loss. Only that excuses a lost vote.
+	hasSilentRollback bool
 	// movedLogs are the replicas that have changed their path in the same time, and so look like copies.
 	movedLogs map[string]bool
 	// recoveryTargets names the cluster to which an operator has recovered the key of each unreachable one.

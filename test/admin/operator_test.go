@@ -52,6 +52,7 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 		if hasPrecommit() && status.Ready && status.Keys[0].Signing {
 			clear(d.lostLogs)
 			clear(d.movedLogs)
+			d.hasSilentRollback = false
 			return
 		}
 		previousTimes, haltedHeight := problemTimes, getHaltedHeight()
@@ -96,6 +97,8 @@ func (r *repairTimer) endRunAtLostLogHalt(cluster string, status admin.Status, h
 		require.Greater(r.t, len(r.lostLogs)+len(r.movedLogs), 1, "a majority has its logs, but may not resume")
 		r.requireFailure(fmt.Sprintf("haltsafe signer resume --home %s/admin --chain-id %s --height %s",
 			cluster, chainID, haltedHeight), "expected a majority")
+		r.requireFailure("haltsafe key export validator --format cometbft --key-file refused-key.json "+
+			"--state-file refused-state.json --home "+cluster+"/admin", "incomplete")
 		r.t.Skip("the run ends in the documented halt after lost logs")
 	}
 }
@@ -158,7 +161,8 @@ func (d *deployment) applyRemedy(cluster string, problem admin.Problem, reviveRe
 	})
 	switch remedy := problem.Remedy; {
 	case problem.Command != "":
-		if match := heightPattern.FindStringSubmatch(problem.Command); match != nil && len(d.lostLogs) > 1 {
+		match := heightPattern.FindStringSubmatch(problem.Command)
+		if match != nil && len(d.lostLogs) > 1 && d.hasSilentRollback {
 			height, err := strconv.ParseInt(match[1], 10, 64)
 			require.NoError(d.t, err)
 			d.findLostVotes(height + 1)

@@ -176,6 +176,7 @@ func (r *randomRun) restoreReplicas(names []string) {
 		require.True(r.t, r.tryLogged(fmt.Sprintf(script, r.processes[name].home, name)))
 		if strings.HasPrefix(name, r.cluster+"/") {
 			r.lostLogs[name] = true
+			r.hasSilentRollback = r.hasSilentRollback || strings.Contains(script, "POSITION")
 		}
 	}
 	r.start(names...)
