@@ -4,6 +4,7 @@ package stock
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,11 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 const recoverBackScript = "haltsafe signer recover --home next/admin --to cluster/admin --prepare"
+
+var importStateScript = strings.Replace(importScript, "--no-history", "--state-file state.json", 1)
 
 // TestReturnToFormerCluster brings a key from cluster next to one whose home does not show that it went there.
 func TestReturnToFormerCluster(t *testing.T) {
@@ -25,6 +29,9 @@ func TestReturnToFormerCluster(t *testing.T) {
 	for name, run := range map[string]func(*mockNetwork){
 		"ObsoleteRecordIsNotExported":     exportAfterRecoveryBack,
 		"LaggingRPCConfirmsNoRecord":      exportBesideLaggingRPC,
+		"NewLogsKeepRecovery":             replaceLogsAfterRecovery,
+		"ImportWithoutHistoryIsRecovery":  importActivatedKeyWithoutHistory,
+		"StateFileEndsRecovery":           importStateFileAfterRecovery,
 		"EarlierMoveConfirmsNoRecord":     recoverFromHomeWithEarlierMove,
 		"RepetitionKeepsRevision":         repeatFinishedRecovery,
 		"RecoveryRecordDoesNotRetireKey":  mergeRecoveryRecordAfterReturn,
@@ -46,6 +53,12 @@ func (n *network) killCluster(directory string) {
 	}
 }
 
+func (n *mockNetwork) waitForRecoveryEnd(directory string) {
+	shell.WaitUntil(n.t, "the replicas have read a commit from after the recovery", func() bool {
+		return !n.getClusterStatus(directory).Keys[0].Recovering
+	})
+}
+
 // recoverFromCopy leaves the key signing in cluster next, and the record of that only in the home "copy".
 func (n *mockNetwork) recoverFromCopy() {
 	n.startSigning()
@@ -57,6 +70,7 @@ func (n *mockNetwork) recoverFromCopy() {
 	n.requireClaim()
 	n.Run(recoverScript)
 	n.followChain(2)
+	n.waitForRecoveryEnd("next")
 	n.startReplicas(replicaNames...)
 	n.waitForReplicas("cluster")
 	n.waitForStatus("another signer has used this key")
@@ -79,9 +93,7 @@ func (n *mockNetwork) startSigningWithRPCSwitch() *atomic.Bool {
 
 func exportAfterRecoveryBack(n *mockNetwork) {
 	isRPCDown := n.startSigningWithRPCSwitch()
-	n.Run(migrateScript + " --prepare")
-	n.killCluster("next")
-	n.Run(recoverBackScript)
+	n.recoverWithinLease()
 
 	// The first cluster keeps its lease and its view, as in a pause, while another signer uses the key.
 	isRPCDown.Store(true)
@@ -98,9 +110,7 @@ func exportAfterRecoveryBack(n *mockNetwork) {
 func exportBesideLaggingRPC(n *mockNetwork) {
 	n.startSigning()
 	precommit := n.node.waitForSignature(cmtproto.PrecommitType, 0, chain.BlockID{})
-	n.Run(migrateScript + " --prepare")
-	n.killCluster("next")
-	n.Run(recoverBackScript)
+	n.recoverWithinLease()
 	n.requireFailure(exportScript+"cluster/admin", "since its recovery")
 
 	// The node catches up through a precommit from before the recovery, and gets one that no commit has.
@@ -115,7 +125,59 @@ func exportBesideLaggingRPC(n *mockNetwork) {
 	n.requireFailure(exportScript+"cluster/admin", "may be incomplete")
 
 	n.requireClaim()
+	n.waitForRecoveryEnd("cluster")
 	require.Contains(n.t, n.Run(exportScript+"cluster/admin"), fmt.Sprintf("mark %d/0/precommit", n.height))
+}
+
+// recoverWithinLease leaves the key with its lease, and with a record that may lack the votes of cluster next.
+func (n *mockNetwork) recoverWithinLease() {
+	n.Run(migrateScript + " --prepare")
+	n.killCluster("next")
+	n.Run(recoverBackScript)
+}
+
+// replaceLogsAfterRecovery deletes one log at a time, so that each new one inherits the lease and the record.
+func replaceLogsAfterRecovery(n *mockNetwork) {
+	n.startSigning()
+	n.recoverWithinLease()
+	for _, name := range replicaNames {
+		n.killReplicas(name)
+		n.Run("rm -r cluster/" + name + "/data")
+		n.startReplicas(name)
+		n.waitForReplicas("cluster")
+		shell.WaitUntil(n.t, "the replica has joined", func() bool {
+			key := n.getClusterStatus("cluster").Keys[0]
+			return len(key.Fences) == 0 && key.State >= protocol.StateIntact
+		})
+	}
+	n.requireFailure(exportScript+"cluster/admin", "since its recovery")
+	n.restartCluster("true")
+	n.waitForRefusedResume("no majority of the logs is complete")
+}
+
+// startSigningWithKeyFile leaves the key in key.json.
+func (n *mockNetwork) startSigningWithKeyFile() {
+	n.startSigning()
+	n.Run(exportScript + "cluster/admin; " + importStateScript)
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	require.Equal(n.t, 2, n.followChain(2))
+}
+
+// importActivatedKeyWithoutHistory returns a key that a copy of the home has given to a signer with a key file.
+func importActivatedKeyWithoutHistory(n *mockNetwork) {
+	n.startSigningWithKeyFile()
+	n.Run(importScript + "; rm key.json state.json")
+	n.requireFailure(exportScript+"cluster/admin", "may be incomplete")
+}
+
+func importStateFileAfterRecovery(n *mockNetwork) {
+	n.startSigningWithKeyFile()
+	n.recoverWithinLease()
+	n.restartCluster("true")
+	n.waitForRefusedResume("no majority of the logs is complete")
+	n.Run(`echo '{"height": "7", "round": 0, "step": 2}' > state.json; ` + importStateScript)
+	n.resumeAtHeight("cluster")
 }
 
 // recoverFromHomeWithEarlierMove uses a home that shows the migration, as a backup from before the key's return does.

@@ -17,9 +17,13 @@ func (s stockArrival) hasRecordedMove(target chain.Hash) bool {
 	return export != nil && export.Destination == target
 }
 
-// isRecovery reports whether the key comes from another cluster than target, without a record.
+// isRecovery reports whether the key comes from another signer than target, without a record. An import counts
+// only if target has the key and shows no export, since the logs of any other are incomplete anyway.
 func (s stockArrival) isRecovery(target chain.Hash) bool {
-	return s.source != nil && s.export == nil && s.source.Cluster.ID != target
+	if s.source == nil {
+		return s.Record == nil && s.key.Revision > 0 && s.key.Export == nil
+	}
+	return s.export == nil && s.source.Cluster.ID != target
 }
 
 // planUnrecordedReturns handles the keys that are still activated here. A migration deactivates one that its source has

@@ -37,6 +37,8 @@ type Message struct {
 	LaggingNode NodeRequest `json:"lagging_node,omitzero"`
 	// KnowsElections is always true. A replica of 0.3.0 holds no election while a peer with a node omits it.
 	KnowsElections bool `json:"knows_elections,omitempty"`
+	// RecoveryHeight is the first height whose commit can end the sender's LogSummary.IsRecovering, or zero.
+	RecoveryHeight int64 `json:"recovery_height,omitempty"`
 }
 
 // Replica is the state of the replica that a Holder belongs to.

@@ -68,15 +68,22 @@ func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initial
 	}
 	wasRetired := key.IsRetired(key.GetLatestGroup())
 	err := r.apply(key, safety.Initialized{Initialize: command})
-	if err != nil || !r.process.IsListedIn(command.Members) {
+	if err != nil {
 		return err
+	}
+	isListed := r.process.IsListedIn(command.Members)
+	// A history below recoveryHeight may be that of a repeated, earlier import.
+	if history := command.History; history != nil &&
+		(isListed || key.recoveryHeight > 0 && history.HighWaterMark.Height >= key.recoveryHeight) {
+		key.mayLackRecovery = false
+		r.setRecoveryHeight(key, 0)
+	}
+	if !isListed {
+		return nil
 	}
 	key.hasPast = true
 	key.retireToken = 0
 	key.isRecordComplete = command.Generated || command.History != nil
-	if key.isRecordComplete {
-		r.setRecoveryHeight(key, 0)
-	}
 	if command.Generated {
 		transfer = new(lease.NewGeneratedTransfer(sha256.Sum256(fmt.Append(nil, key.id, command.Members))))
 	}

@@ -34,6 +34,8 @@ type stockKeyState struct {
 	writtenEpochNumber, durableEpochNumber uint64
 	// hasPast means that the log or an earlier command knew the key, which therefore is not new.
 	hasPast bool
+	// mayLackRecovery means that this process began with a new or restored log, which may have lost a recoveryHeight.
+	mayLackRecovery bool
 	// isRecordComplete means that this process has generated the key, or imported it with its history.
 	// A retirement sets it to whether the record was complete then.
 	isRecordComplete bool
@@ -57,6 +59,7 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	if key.holder == nil {
 		key.holder = lease.NewHolder(sha256.Sum256(fmt.Append(nil, r.config.ProcessNonce, " ", key.id)), key.leaseStop)
 		key.hasPast = key.GetProvenance() != protocol.ProvenanceUnknown
+		key.mayLackRecovery = key.GetProvenance() != protocol.ProvenanceComplete
 	}
 	group, index := key.GetLatestGroup(), r.config.Index
 	isComplete, machine := key.GetProvenance() == protocol.ProvenanceComplete, key.GetMachines()[index]
@@ -102,6 +105,7 @@ func (r *Replica) advanceLease(key *keyState) {
 		})
 	}
 	message := r.refreshHolder(key).GetMessage()
+	message.RecoveryHeight = key.recoveryHeight
 	if message == key.sentLease && r.now-key.sentLeaseTime < leaseRepeatInterval {
 		return
 	}
@@ -173,6 +177,11 @@ func (r *Replica) handleStockControl(peer *peer, control *protocol.PeerControl) 
 				r.repeatLease(peer, key)
 			}
 			key.holder.HandleMessage(peer.index, message.Message)
+			// A log that takes its record from the peers lacks the same votes as theirs.
+			knownHeight := max(key.recoveryHeight, key.sentLease.Terms.TaggedHeight)
+			if key.mayLackRecovery && message.RecoveryHeight > knownHeight {
+				r.setRecoveryHeight(key, message.RecoveryHeight)
+			}
 		}
 	}
 	advance := func(id protocol.KeyID) {
