@@ -43,6 +43,7 @@ One busy machine, four cores, ext4. Nine nodes, 1,000 transfers/s, 20 s, three a
 
 The transfer latency is unexplained. In 15 virtual runs of 10 s each, the p50 was 0.97 to 1.46 s before (median 1.23) and 1.15 to 1.48 after (1.33).
 The p99 exceeded 2.5 s in 5 and 8 runs; in those inspected, an early block was empty. The ranges overlap, but do not exclude a regression.
+[Longer runs](local-pace-faults.md#streams-and-the-transfer-latency) showed none.
 
 `BenchmarkCommitLatency`, 3,000 separate submissions a second, three runs:
 
