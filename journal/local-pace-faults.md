@@ -69,8 +69,9 @@ The last run is too short for a verdict or for the timeouts to shrink. [An earli
 
 ## 5. Decided blocks wait at the commit gate
 
-In *dark*, height 6 had its precommits after 3.25 s and committed after 7.04. A partial poll asked the heaviest connected validators up to
-75% of the power, and validators without power stay connected for seconds. Those that leave a poll unanswered no longer count toward the 75%
+In *dark*, height 6 had its precommits after 3.25 s and committed after 7.04. We inferred the cause from the code, without a trace.
+A partial poll asked the heaviest connected validators up to
+75% of the power, and after a power loss, connections stay open for seconds. Those that leave a poll unanswered no longer count toward the 75%
 (a3b51700, `TestPartialPollReplacesValidatorsThatDoNotAnswer`). The gate's rule and bounds are unchanged.
 
 | *Dark* | With 1 and 2 | And the deletion under 4 | a3b51700 |
