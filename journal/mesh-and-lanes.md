@@ -39,7 +39,7 @@ Availability certificates were rejected by calculation, at 1.15 cores for 1,000 
 
 Build the mesh and the lanes alone, as pure state machines, and measure them at full size before anything depends on them.
 [The design page](../docs/design/mesh-and-lanes.md) describes both the packages and the measurement.
-The parts have their own entries: [peers](mesh-topology.md), [trees](lane-trees.md).
+The parts have their own entries: [lanes](lanes.md), [peers](mesh-topology.md), [trees](lane-trees.md).
 
 The mesh's own alternatives were reasoned about, not built, so no gain was measured by itself.
 
