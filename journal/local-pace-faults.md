@@ -1,6 +1,6 @@
 # Seven local faults that cost pace
 
-A study of the data path listed seven faults that any design would inherit. Four have a fix, one has a cause, one resisted
+A study of the data path listed seven faults that any design would inherit. Three have a fix, one fix was withdrawn, one has a cause, one resisted
 every simple rule, and one did not reproduce.
 
 All figures are from virtual time with `--machine small` and seed 1, **one run each**. Runs of one build differ, and
@@ -13,17 +13,20 @@ All figures are from virtual time with `--machine small` and seed 1, **one run e
 | dark | The first 30 s of `dark-stake.json`, with the power loss at 3 s. 260 nodes |
 | throttle | The network of `jisoo-internet.json` for 22 s. Four large outsiders have 10 Mbit/s from 6 s on |
 
-## 1. Round 1 after a killed proposer
+## 1. Round 1 after a killed proposer: withdrawn
 
 Its proposer waits at least 300 ms for the killed validator's precommit, and then builds a block. Voters allowed 500 ms.
 Where round 0 is voted past at once, the wait is longer, and the proposer could even prevote nil in its own round.
-The timeout now includes that wait (2277fd42, `TestVoterOutwaitsProposerOfRoundAfterKilledProposer`).
+One commit added that wait to the timeout (2277fd42, `TestVoterOutwaitsProposerOfRoundAfterKilledProposer`).
 
 It gained nothing in *kill*: the longest height took 3.37 s before and 3.32 s after. The proposals of round 1 were signed after
 380 to 450 ms, just within the old timeout. Real processes had lost that round in four of four runs. In *cut* it gave 0.72 blocks/s, against 0.88.
 
 It costs 550 ms or more for each silent proposer after the first, until the timeout reaches 2 s. `hung_proposers.py` took 55 s on a busy
 host, where about 50 are documented. See also [the halt report after a slow round](bug-halt-report-after-slow-round.md).
+
+That commit is reverted, because it failed that scenario and showed no gain here. The figures below include it. The fault remains: measure the
+commit on real processes, where the fault was seen, before applying it again.
 
 ## 2. Nil votes for a block that is still arriving
 

@@ -174,30 +174,3 @@ func TestSilenceTimeoutFollowsSlowProposals(t *testing.T) {
 	}
 	require.Greater(t, node.machine.getSilenceTimeout(), delay)
 }
-
-// Validator 0 is a regular signer, whose precommit the proposer of round 1 waits for.
-func TestVoterOutwaitsProposerOfRoundAfterKilledProposer(t *testing.T) {
-	for name, roundDuration := range map[string]time.Duration{"voted past": 0, "timed out": 3 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			proposer, voter := newTestNode(t, 1), newTestNode(t, nonProposer)
-			for _, node := range []*testNode{proposer, voter} {
-				for range 19 {
-					node.commitWhenDue()
-				}
-				node.advanceClock(time.Second + 400*time.Millisecond)
-				node.commitHeight(1, 2, 3)
-				node.advanceClock(roundDuration)
-				node.failRound(0)
-				node.effects = nil
-			}
-			for findEffect[BuildBlock](proposer) < 0 {
-				proposer.requireNoRequest()
-				proposer.advanceClock(time.Millisecond)
-			}
-			voter.advanceClock(proposer.now + 2*timeouts.Hedge - 1 - voter.now)
-			voter.requireNoRequest()
-			voter.advanceClock(timeouts.MinPropose)
-			voter.takeRequest(1, chain.StepPrevote, nilBlock)
-		})
-	}
-}

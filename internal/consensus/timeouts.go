@@ -132,10 +132,6 @@ func (m *Machine) getSilenceTimeout() time.Duration {
 	learned := timeouts.Hedge + max(timeouts.Hedge, 2*m.proposalTime)
 	// A second silent proposer in a row suggests that proposers are slow, as under a backlog of transactions.
 	learned += time.Duration(max(0, m.height.silentRoundCount-1)) * timeouts.Propose / 2
-	if m.round.number > 0 && m.previous != nil {
-		// The proposer may wait for the precommit of the one that failed, and has prepared no block.
-		learned += max(0, m.getExpectedPrecommitDeadline()-m.getDueTime()) + timeouts.Hedge
-	}
 	learned = min(learned, max(timeouts.Propose, m.proposalTime*5/4)) + m.overloadDelay
 	switch {
 	case !m.usesShortTimeouts():
