@@ -42,3 +42,8 @@ follow sooner than a full interval.
 **Missed: `signer status` in 1 s.** It takes 1.3 to 2.7 s with no node, and 2.1 to 4.9 s with 200 keys voting; the first call is the slowest.
 Decoding JSON is 47% of the command's CPU time, and checking the key files 13%. Each replica sends every key's status and the whole registry, so
 the target needs a smaller response. Nothing was changed.
+
+## The prover's shortcut is withdrawn
+
+a5714762 skipped the evaluation of a halt proof without bundles. Its gain was not timed, and it changed the simulator's schedule, so that the only known
+seed of [the stalled second migration](bug-second-migration-stalls.md) no longer reached that stall. It is reverted until a scripted schedule replaces that seed.

@@ -57,8 +57,6 @@ type node struct {
 	deadline time.Duration
 	results  []protocol.SignResult
 	record   *protocol.Record
-	// lastProgress is that of the last report to a replica.
-	lastProgress string
 }
 
 type link struct {
@@ -175,9 +173,6 @@ func (n *node) flush() {
 		n.record = output.Record
 	}
 	for _, frame := range output.Frames {
-		if control := frame.Frame.Control; control != nil && control.Report != nil {
-			n.lastProgress = control.Report.Progress
-		}
 		link := n.links[frame.Endpoint]
 		network.queue = append(network.queue, func() { link.process.Send(link.connection, frame.Frame) })
 	}

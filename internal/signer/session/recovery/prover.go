@@ -168,10 +168,6 @@ func (p *prover) needsFirstClaim() bool {
 }
 
 func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover) bool {
-	// Without bundles only a description can result. It is linear in the validators, and a status shows it only in a halt.
-	if len(p.bundles) == 0 && !p.context.IsHalted() {
-		return false
-	}
 	status, key := endpoint.Status, deliveryKey{endpoint, protocol.EvidenceHalt}
 	if last := p.deliveries[key]; last != nil && last.isComplete && last.nonce == status.Nonce &&
 		p.context.Now < last.next {
