@@ -29,6 +29,12 @@ const (
 	protocolStatus ProtocolID = iota
 	ProtocolTrees
 	ProtocolLanes
+	ProtocolFeeds
+	ProtocolVotes
+	ProtocolRecipes
+	ProtocolStatements
+	ProtocolRouting
+	ProtocolPool
 	protocolCount
 )
 

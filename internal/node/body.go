@@ -74,5 +74,5 @@ func (n *node) takeTransactions(parent chain.BlockID, sizeLimit int64) [][]byte 
 	if body.transactions != nil && body.parent == parent {
 		return body.transactions
 	}
-	return n.mempool.Reap(min(sizeLimit, n.gossip.GetBlockSizeLimit()))
+	return n.pool.Reap(min(sizeLimit, n.gossip.GetBlockSizeLimit()))
 }

@@ -43,7 +43,7 @@ func (n *node) applyDecision() {
 		return
 	}
 	n.height.applying = true
-	n.mempool.ObserveDecision(commit.Height)
+	n.pool.ObserveDecision(commit.Height)
 	n.startTask(func() error {
 		if held.block == nil {
 			return fmt.Errorf(

@@ -40,7 +40,7 @@ func (n *node) startConsensus() {
 	n.timer = time.AfterFunc(math.MaxInt64, func() { n.dispatchEvent(consensus.Timer{}) })
 	n.tickTimer = time.AfterFunc(math.MaxInt64, func() { n.runLocked(n.enqueueTick) })
 	view := n.loadView()
-	n.mempool.SkipTo(view.State)
+	n.pool.SkipTo(view.State)
 	n.runLocked(func() {
 		n.driver = core.NewDriver(
 			platform.ReadBootClock(),
@@ -124,8 +124,8 @@ func (n *node) runEffect(effect core.Effect) {
 	case consensus.EnterRound:
 		n.height.Round = effect.Round
 		n.height.RoundCertificate = effect.Certificate
-		n.gossip.SetRound(effect.Round)
-		n.mempool.SetRound(effect.Round)
+		n.network.SetRound(effect.Round)
+		n.pool.SetRound(effect.Round)
 		n.publishView()
 		n.env.Logger.Debug(
 			"entered round",
@@ -144,10 +144,10 @@ func (n *node) runEffect(effect core.Effect) {
 	case consensus.Sign:
 		n.requestSignature(effect.Request)
 		if effect.Request.Message.Block.IsNil() {
-			n.mempool.SuspectProposer()
+			n.pool.SuspectProposer()
 		}
 	case consensus.PublishVotes:
-		n.gossip.PublishVotes(effect.Group)
+		n.network.PublishVotes(effect.Group)
 		n.prepareBlock(effect.Group.Message)
 	case consensus.BuildBlock:
 		n.buildBlock(effect)
@@ -165,9 +165,9 @@ func (n *node) runEffect(effect core.Effect) {
 		n.signing.isHaltReported = effect.IsHalted
 		n.publishView()
 	case core.SetOwnStatement:
-		n.gossip.SetOwnStatement(gossip.Statement(effect.Statement))
+		n.network.SetOwnStatement(gossip.Statement(effect.Statement))
 	case core.SetStatementDemand:
-		n.gossip.SetStatementDemand(effect.IsActive)
+		n.network.SetStatementDemand(effect.IsActive)
 	case core.ScheduleTick:
 		n.tickTimer.Reset(effect.At - platform.ReadBootClock())
 	default:
@@ -187,12 +187,12 @@ func (n *node) handleCommit(committed *execution.Committed) {
 			State:       committed.State,
 		})
 		n.metrics.transactions.Add(float64(len(transactions)))
-		n.mempool.Update(committed.State, transactions)
+		n.pool.Update(committed.State, transactions)
 	} else {
-		n.mempool.SkipTo(committed.State)
+		n.pool.SkipTo(committed.State)
 	}
 	n.rpc.NotifyCommit(committed.State, committed.CatchingUp)
-	n.gossip.SetAppliedHeight(committed.State.Height)
+	n.network.SetAppliedHeight(committed.State.Height)
 	view, isPassed := newView(committed), committed.CatchingUp && !n.isHaltHeight(committed.State.Height)
 	if !isPassed {
 		n.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round,
@@ -226,9 +226,9 @@ func (n *node) startLatestHeight() {
 		n.env.Logger.Warn("stopped at halt_height; RPC stays available", "height", state.Height)
 	}
 	if n.driver.IsCommitRecent(platform.ReadBootClock()) {
-		n.gossip.ObserveCommits(state, view.LastCommit, view.RecordedCommit)
+		n.network.ObserveCommits(state, view.LastCommit, view.RecordedCommit)
 	}
-	n.gossip.SetState(state, view.LastCommit)
+	n.network.SetState(state, view.LastCommit)
 	n.enqueueEvent(core.StartHeight{
 		State: state, LastCommit: view.LastCommit, RecordedCommit: view.RecordedCommit, Condition: n.readCondition(),
 	})

@@ -61,10 +61,10 @@ func newMetrics(node *node) *metrics {
 		func() float64 { return float64(node.executor.State().Validators.TotalPower()) },
 	)
 	addGauge("reachable_power", "Voting power that is reachable and able to vote.", func() float64 {
-		return float64(node.executor.State().Validators.SumPower(node.gossip.GetReachable()))
+		return float64(node.executor.State().Validators.SumPower(node.network.GetReachable()))
 	})
 	addGauge("mempool_transactions", "Transactions in the mempool.", func() float64 {
-		count, _ := node.mempool.Size()
+		count, _ := node.pool.Size()
 		return float64(count)
 	})
 	addFlag("halted", "1 while the chain is halted.", func() bool { return node.getProgress().IsHalted })
@@ -79,7 +79,7 @@ func newMetrics(node *node) *metrics {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "mempool_dropped_total", Help: "Accepted transactions that this node has dropped.",
 			ConstLabels: prometheus.Labels{"reason": string(reason)},
-		}, func() float64 { return float64(node.mempool.CountDrops()[reason]) })
+		}, func() float64 { return float64(node.pool.CountDrops()[reason]) })
 	}
 	if node.signer != nil {
 		addFlag(

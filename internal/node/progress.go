@@ -92,7 +92,7 @@ func (n *node) enqueueTick() {
 
 // listRespondents requires the mutex.
 func (n *node) listRespondents(validators *chain.ValidatorSet) (respondents, readySigners chain.Bitmap) {
-	return n.driver.ListRespondents(platform.ReadBootClock(), n.gossip.GetPreviousPollTime(), validators)
+	return n.driver.ListRespondents(platform.ReadBootClock(), n.network.GetPreviousPollTime(), validators)
 }
 
 // lacksRespondents reports whether the validators that are silent in a halt have a quorum. It requires the mutex.
@@ -142,7 +142,7 @@ func (n *node) logHalt(isHalted bool) {
 			"height",
 			state.Height,
 			"reachable_power",
-			state.Validators.SumPower(n.gossip.GetReachable()),
+			state.Validators.SumPower(n.network.GetReachable()),
 			"total_power",
 			state.Validators.TotalPower(),
 		)

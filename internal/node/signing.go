@@ -100,7 +100,7 @@ func (n *node) handleSignerOutput(output session.Output) {
 		if n.hooks.EditRecovery != nil {
 			recovery.Payload = n.hooks.EditRecovery(recovery.Payload)
 		}
-		n.gossip.SendRecovery(recovery.To, recovery.Payload)
+		n.network.SendRecovery(recovery.To, recovery.Payload)
 	}
 	for _, claim := range output.Claims {
 		if err := n.executor.SubmitClaim(claim); err != nil {

@@ -20,7 +20,7 @@ func (n *node) announceSlowBuild(event consensus.BlockBuilt) {
 	}
 	n.startTask(func() error {
 		payload, err := binary.Append(nil, binary.BigEndian, slowBuildNotice{event.Height, event.Round})
-		n.gossip.SendToValidator(slowBuildTopic, chain.Address{}, payload)
+		n.network.SendToValidator(slowBuildTopic, chain.Address{}, payload)
 		return err
 	})
 }

@@ -23,7 +23,7 @@ func (n *node) newRPCBackend() rpc.Backend {
 		AddEvidence: n.executor.SubmitEvidence,
 		Monitor:     n.monitor,
 		Store:       n.store,
-		Mempool:     n.mempool,
+		Mempool:     n.pool,
 		Application: n.application,
 		Metrics:     n.metrics.registry,
 		Logger:      n.env.Logger,
@@ -31,7 +31,7 @@ func (n *node) newRPCBackend() rpc.Backend {
 }
 
 func (n *node) getStatus() rpc.Status {
-	status := rpc.Status{Status: n.getProgress(), State: n.executor.State(), Reachable: n.gossip.GetReachable()}
+	status := rpc.Status{Status: n.getProgress(), State: n.executor.State(), Reachable: n.network.GetReachable()}
 	status.MayBeIsolated = status.MayBeIsolated || status.IsHalted && status.IsUnconfirmed
 	problems := []string{
 		n.describeGenesisWait(), n.syncer.GetProblem(), n.describeTruncation(), n.host.GetIdentityConflict(),

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"path/filepath"
+
+	"github.com/haltsafe/haltsafe/internal/catchup"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/execution"
+)
+
+// openCatchup follows openNetwork.
+func (n *node) openCatchup() error {
+	trustedHash, err := n.config.Catchup.parseTrustedHash()
+	if err != nil {
+		return err
+	}
+	catchupConfig := catchup.Config{
+		Host: n.host, Executor: n.executor, Store: n.store, Application: n.application, Logger: n.env.Logger,
+		Now: n.env.Now, Standby: n.config.Standby, TrustedProofPath: filepath.Join(n.home, "config", "trusted_block"),
+		Trusted:   execution.TrustedBlock{Height: n.config.Catchup.TrustedHeight, Hash: trustedHash},
+		MayCommit: n.mayCommit, HaltHeight: n.config.HaltHeight,
+		SendToValidator: func(to chain.Address, payload []byte) { n.network.SendToValidator(catchupTopic, to, payload) },
+	}
+	catchupConfig.ExpectsPeers = len(n.config.P2P.Seeds)+len(n.config.P2P.PersistentPeers) > 0
+	if err := n.configureInitialTrust(&catchupConfig); err != nil {
+		return err
+	}
+	// An archive needs every block, and an external application's snapshot may be larger than the backlog.
+	if n.config.Storage.RetainBlocks == 0 {
+		catchupConfig.SnapshotDelay = catchup.ArchiveSnapshotDelay
+	} else if n.config.ProxyApp == "" {
+		catchupConfig.MaxBacklogBytes = catchup.DefaultMaxBacklogBytes
+	}
+	n.syncer = catchup.New(catchupConfig)
+	n.network.RegisterTopic(catchupTopic, n.syncer.HandleRoutedMessage)
+	return nil
+}

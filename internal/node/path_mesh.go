@@ -1,0 +1,5 @@
+//go:build mesh
+
+package node
+
+const isMeshDefault = true
