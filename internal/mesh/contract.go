@@ -57,8 +57,9 @@ type Protocol interface {
 
 // Driver performs the effects of a Mesh. No method may call the Mesh before it returns.
 type Driver interface {
-	// SendPacket takes over packet. Packets arrive in order, unless the connection ends.
-	SendPacket(to NodeID, packet []byte)
+	// SendPacket takes over packet. Packets arrive in order unless the connection ends, except that an urgent one may
+	// overtake those that are not.
+	SendPacket(to NodeID, packet []byte, isUrgent bool)
 	// ClosePeer ends a connection, and refuses the peer for a while. The driver then calls Mesh.RemovePeer.
 	ClosePeer(id NodeID, reason error)
 	Services

@@ -109,7 +109,7 @@ func (m *Mesh) Flush() time.Duration {
 			continue
 		}
 		if min(peer.flushAt, peer.statusAt) <= m.now {
-			m.sendPacket(peer)
+			m.flushPeer(peer)
 		}
 		deadline = min(deadline, peer.flushAt, peer.statusAt)
 	}

@@ -85,6 +85,19 @@ func TestMessagesAndStatusShareOnePacket(t *testing.T) {
 	}
 }
 
+func TestUrgentMessageOvertakesQueuedData(t *testing.T) {
+	network, sender, receiver := connectPair()
+	sender.Call(func() { sender.sendMessage(0, 1<<20) })
+	sender.Call(func() { sender.Mesh.SendUrgent(sender.peer, mesh.ProtocolTrees, 0, []byte("urgent")) })
+	network.Run(roundTrip)
+	if len(receiver.messages) != 1 || string(receiver.messages[0]) != "urgent" {
+		t.Fatalf("%d messages arrived within a round trip, expected only the urgent one", len(receiver.messages))
+	}
+	if !network.RunUntil(time.Second, func() bool { return sender.peer.GetUnacknowledgedBytes() == 0 }) {
+		t.Fatalf("%d bytes stay unacknowledged", sender.peer.GetUnacknowledgedBytes())
+	}
+}
+
 func TestCursorStopsAtWindowAndResumes(t *testing.T) {
 	network, sender, receiver := connectPair()
 	receiver.SetSilent(true)

@@ -23,10 +23,20 @@ var errTruncated = errors.New("truncated mesh packet")
 // Send copies the concatenation of parts into the next packet for a peer, which leaves within maxDelay. A longer
 // delay lets more messages share a packet. With a delay of zero, it leaves after the current events.
 func (m *Mesh) Send(to *Peer, protocol ProtocolID, maxDelay time.Duration, parts ...[]byte) {
+	m.queueMessage(to, &to.outbox, protocol, maxDelay, parts)
+}
+
+// SendUrgent is Send for the small messages that consensus waits for. They keep their order among themselves, and may
+// overtake those of Send and statuses, which never overtake them.
+func (m *Mesh) SendUrgent(to *Peer, protocol ProtocolID, maxDelay time.Duration, parts ...[]byte) {
+	m.queueMessage(to, &to.urgentOutbox, protocol, maxDelay, parts)
+}
+
+func (m *Mesh) queueMessage(to *Peer, box *outbox, protocol ProtocolID, maxDelay time.Duration, parts [][]byte) {
 	if to.isClosed || m.IsWithheld != nil && m.IsWithheld(protocol, parts[0]) {
 		return
 	}
-	to.unacknowledgedBytes += to.queueFrame(protocol, parts...)
+	to.unacknowledgedBytes += box.queueFrame(protocol, parts...)
 	to.flushAt = min(to.flushAt, m.now+maxDelay)
 	if !to.HasWindow() {
 		to.flushAt = m.now
@@ -37,8 +47,11 @@ func (m *Mesh) Send(to *Peer, protocol ProtocolID, maxDelay time.Duration, parts
 	}
 }
 
+// outbox is a packet under construction, or nil.
+type outbox []byte
+
 // queueFrame returns the size of the frame.
-func (p *Peer) queueFrame(protocol ProtocolID, parts ...[]byte) int {
+func (o *outbox) queueFrame(protocol ProtocolID, parts ...[]byte) int {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
@@ -46,15 +59,15 @@ func (p *Peer) queueFrame(protocol ProtocolID, parts ...[]byte) int {
 	if size > MaxMessageBytes {
 		panic(fmt.Sprintf("message of protocol %d has %d bytes, limit is %d", protocol, size, MaxMessageBytes))
 	}
-	start := max(len(p.outbox), packetHeaderBytes)
-	if cap(p.outbox) < start+1+binary.MaxVarintLen32+size {
-		p.outbox = slices.Grow(p.outbox, size+outboxSlackBytes)
+	start := max(len(*o), packetHeaderBytes)
+	if cap(*o) < start+1+binary.MaxVarintLen32+size {
+		*o = slices.Grow(*o, size+outboxSlackBytes)
 	}
-	p.outbox = appendFrameHeader(p.outbox[:start], protocol, size)
+	*o = appendFrameHeader((*o)[:start], protocol, size)
 	for _, part := range parts {
-		p.outbox = append(p.outbox, part...)
+		*o = append(*o, part...)
 	}
-	return len(p.outbox) - start
+	return len(*o) - start
 }
 
 func appendFrameHeader(buffer []byte, protocol ProtocolID, size int) []byte {
@@ -75,15 +88,23 @@ func cutFrame(frames []byte) (protocol ProtocolID, message, remainder []byte, er
 	return protocol, body[:size:size], body[size:], nil
 }
 
-func (m *Mesh) sendPacket(to *Peer) {
-	// A status that is half due joins this packet, which saves one of its own.
-	if to.statusAt-m.statusInterval/2 <= m.now || len(to.outbox) == 0 {
+// flushPeer empties both outboxes, so that the transport can join them in one write.
+func (m *Mesh) flushPeer(to *Peer) {
+	// A status that is half due joins this write, which saves one of its own.
+	if to.statusAt-m.statusInterval/2 <= m.now || len(to.outbox)+len(to.urgentOutbox) == 0 {
 		m.queueStatus(to)
 	}
-	packet := to.outbox
-	binary.BigEndian.PutUint32(packet, uint32(to.unreportedBytes))
-	to.outbox, to.flushAt, to.unreportedBytes = nil, Never, 0
-	m.driver.SendPacket(to.ID, packet)
+	m.sendPacket(to, to.urgentOutbox, true)
+	m.sendPacket(to, to.outbox, false)
+	to.outbox, to.urgentOutbox, to.flushAt = nil, nil, Never
+}
+
+func (m *Mesh) sendPacket(to *Peer, packet []byte, isUrgent bool) {
+	if len(packet) > 0 {
+		binary.BigEndian.PutUint32(packet, uint32(to.unreportedBytes))
+		to.unreportedBytes = 0
+		m.driver.SendPacket(to.ID, packet, isUrgent)
+	}
 }
 
 // HandlePacket is the driver's event for a packet, which must never be modified. It ignores an unknown sender.

@@ -30,9 +30,9 @@ type Peer struct {
 	// statusInterval is the one that the peer has announced, or zero before its first status.
 	statusInterval time.Duration
 
-	// outbox holds the framed messages of the next packet, which leaves at flushAt or statusAt, whichever is first.
-	outbox            []byte
-	flushAt, statusAt time.Duration
+	// The outboxes leave at flushAt or statusAt, whichever is first.
+	outbox, urgentOutbox outbox
+	flushAt, statusAt    time.Duration
 	// These count the bytes of framed messages other than statuses.
 	unacknowledgedBytes, unreportedBytes int
 }

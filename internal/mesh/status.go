@@ -44,7 +44,7 @@ func (m *Mesh) queueStatus(to *Peer) {
 		}
 	}
 	m.statusBuffer = status
-	to.queueFrame(protocolStatus, status)
+	to.outbox.queueFrame(protocolStatus, status)
 	// The jitter spreads the statuses of peers that connected together.
 	to.statusAt = m.now + m.statusInterval - time.Duration(m.Random.Int64N(int64(m.statusInterval/16)))
 }

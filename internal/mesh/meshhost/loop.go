@@ -21,6 +21,7 @@ import (
 
 const (
 	packetChannel p2p.Channel = 6
+	urgentChannel p2p.Channel = 7
 	// maxBacklogBytes bounds the packets of one peer that wait for the socket, and those that wait for the loop. The
 	// mesh's own limit is lower, but does not count statuses.
 	maxBacklogBytes = mesh.MaxUnacknowledgedBytes + 1<<20
@@ -70,6 +71,9 @@ func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
 	})
 	host.Register(packetChannel, p2p.Limits{
 		Name: "mesh", Priority: p2p.PriorityNormal, MaxMessageBytes: maxBacklogBytes, MaxQueueBytes: maxBacklogBytes,
+	}, loop.receivePacket)
+	host.Register(urgentChannel, p2p.Limits{
+		Name: "mesh_urgent", Priority: p2p.PriorityHigh, MaxMessageBytes: maxBacklogBytes, MaxQueueBytes: maxBacklogBytes,
 	}, loop.receivePacket)
 	return loop
 }
@@ -157,11 +161,15 @@ func readCPUTime() time.Duration {
 // driver implements mesh.Driver.
 type driver struct{ *Loop }
 
-func (d driver) SendPacket(to mesh.NodeID, packet []byte) {
+func (d driver) SendPacket(to mesh.NodeID, packet []byte, isUrgent bool) {
 	// This stands for two copies: into the packet, and into the store of its receiver.
 	virtual.Charge(virtual.MeshEvent, len(packet)>>12)
 	d.sentBytes += len(packet)
-	d.host.SendOrClose(d.connections[to], packetChannel, packet)
+	channel := packetChannel
+	if isUrgent {
+		channel = urgentChannel
+	}
+	d.host.SendOrClose(d.connections[to], channel, packet)
 }
 
 func (d driver) ClosePeer(id mesh.NodeID, reason error) { d.host.Disconnect(p2p.ID(id), reason) }

@@ -43,7 +43,9 @@ type Node struct {
 	build                           func(*mesh.Mesh)
 	links                           map[*Node]*link
 	startedAt, wakeAt, uplinkFreeAt time.Duration
-	isSilent                        bool
+	// urgentFreeAt is uplinkFreeAt for urgent packets, which wait only for each other.
+	urgentFreeAt time.Duration
+	isSilent     bool
 	// heldDeliveries wait for the end of the silence.
 	heldDeliveries []func()
 }
@@ -51,8 +53,8 @@ type Node struct {
 // link is one direction of a connection.
 type link struct {
 	roundTrip time.Duration
-	// packets are in flight, oldest first.
-	packets [][]byte
+	// packets and urgentPackets are in flight, oldest first.
+	packets, urgentPackets [][]byte
 }
 
 // AddNode starts a node. build creates its protocols, now and at each Restart.
@@ -163,7 +165,7 @@ func (n *Node) addPeer(peer *Node) {
 // driver implements mesh.Driver. Its signatures are plain hashes, which are fast and can be forged.
 type driver struct{ *Node }
 
-func (d driver) SendPacket(to mesh.NodeID, packet []byte) {
+func (d driver) SendPacket(to mesh.NodeID, packet []byte, isUrgent bool) {
 	network, receiver := d.network, d.network.nodesByID[to]
 	connection := d.links[receiver]
 	if connection == nil {
@@ -171,8 +173,14 @@ func (d driver) SendPacket(to mesh.NodeID, packet []byte) {
 	}
 	d.SentPackets++
 	d.SentBytes += len(packet)
-	d.uplinkFreeAt = max(d.uplinkFreeAt, network.now) + time.Duration(float64(len(packet))/d.UplinkRate*1e9)
-	connection.packets = append(connection.packets, packet)
+	duration := time.Duration(float64(len(packet)) / d.UplinkRate * 1e9)
+	d.uplinkFreeAt = max(d.uplinkFreeAt, network.now) + duration
+	inFlight, sentAt := &connection.packets, d.uplinkFreeAt
+	if isUrgent {
+		d.urgentFreeAt = max(d.urgentFreeAt, network.now) + duration
+		inFlight, sentAt = &connection.urgentPackets, d.urgentFreeAt
+	}
+	*inFlight = append(*inFlight, packet)
 	var deliver func()
 	deliver = func() {
 		switch {
@@ -182,12 +190,12 @@ func (d driver) SendPacket(to mesh.NodeID, packet []byte) {
 		case receiver.isSilent:
 			receiver.heldDeliveries = append(receiver.heldDeliveries, deliver)
 		default:
-			oldest := connection.packets[0]
-			connection.packets = slices.Delete(connection.packets, 0, 1)
+			oldest := (*inFlight)[0]
+			*inFlight = slices.Delete(*inFlight, 0, 1)
 			receiver.Call(func() { receiver.Mesh.HandlePacket(d.ID, oldest) })
 		}
 	}
-	network.Schedule(d.uplinkFreeAt-network.now+connection.roundTrip/2, deliver)
+	network.Schedule(sentAt-network.now+connection.roundTrip/2, deliver)
 }
 
 func (d driver) ClosePeer(id mesh.NodeID, reason error) {

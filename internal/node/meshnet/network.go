@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh/feed"
 	"github.com/haltsafe/haltsafe/internal/mesh/meshhost"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
@@ -48,6 +49,7 @@ type Network struct {
 	options Options
 	host    *p2p.Host
 	loop    *meshhost.Loop
+	feeds   *feed.Feeds
 	// callbacks runs the calls of the Handler in order, so that the node's mutex cannot stall the loop.
 	callbacks callbackQueue
 	// listeners and state belong to the loop. state is nil before the first SetState.
@@ -69,6 +71,7 @@ func New(host *p2p.Host, options Options) *Network {
 		options: options, host: host, loop: meshhost.New(host, options.State.ChainID, options.State.Validators),
 		callbacks: newCallbackQueue(),
 	}
+	n.feeds = feed.New(n.loop.Mesh)
 	n.votes = newVotes(n)
 	n.blocks = newBlocks(n)
 	n.statements = newStatements(n)

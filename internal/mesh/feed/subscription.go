@@ -1,0 +1,139 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// SourceCount is the number of feeds of a node.
+	SourceCount = 3
+	// MaxSubscribers bounds the subscribers, apart from the nodes whose sentry this one is.
+	MaxSubscribers = 6
+	// nearRoundTrip separates near peers from distant ones.
+	nearRoundTrip = 30 * time.Millisecond
+	// replacementInterval spaces the replacements of feeds that are still usable.
+	replacementInterval = time.Second
+	// scoreHalfLife is the period after which all scores are halved.
+	scoreHalfLife = 2 * time.Second
+)
+
+// findSlot reports whether peer can subscribe, and which subscriber it would displace.
+func (f *Feeds) findSlot(peer *mesh.Peer) (displaced *mesh.Peer, hasSlot bool) {
+	if peer.IsGuarded || slices.Contains(f.subscribers, peer) {
+		return nil, true
+	}
+	getRank := func(subscriber *mesh.Peer) int64 {
+		if !subscriber.IsUsable() {
+			return -1
+		}
+		return subscriber.Power
+	}
+	count := 0
+	for _, subscriber := range f.subscribers {
+		if !subscriber.IsGuarded {
+			if count++; displaced == nil || getRank(subscriber) < getRank(displaced) {
+				displaced = subscriber
+			}
+		}
+	}
+	if count < MaxSubscribers {
+		return nil, true
+	}
+	return displaced, getRank(displaced) < peer.Power
+}
+
+func (f *Feeds) addSubscriber(peer *mesh.Peer) {
+	displaced, hasSlot := f.findSlot(peer)
+	if !hasSlot {
+		f.sendControl(peer, kindRefuse)
+		return
+	}
+	if displaced != nil {
+		f.subscribers = removePeer(f.subscribers, displaced)
+		f.sendControl(displaced, kindRefuse)
+	}
+	f.subscribers = append(removePeer(f.subscribers, peer), peer)
+}
+
+func (f *Feeds) isCandidate(peer *mesh.Peer) bool {
+	state := f.peers[peer.Index]
+	return state != nil && state.hasSlot && peer.IsUsable() && !slices.Contains(f.sources, peer)
+}
+
+// fillSources replaces silent and missing feeds, with near peers except for one.
+func (f *Feeds) fillSources() {
+	for range SourceCount {
+		silentIndex := slices.IndexFunc(f.sources, func(source *mesh.Peer) bool { return !source.IsUsable() })
+		if len(f.sources) == SourceCount && silentIndex < 0 {
+			return
+		}
+		candidate := f.drawCandidate()
+		if candidate == nil {
+			return
+		}
+		if silentIndex >= 0 {
+			f.removeSource(f.sources[silentIndex])
+		}
+		f.addSource(candidate)
+	}
+}
+
+// drawCandidate returns nil if no peer can become a feed.
+func (f *Feeds) drawCandidate() (selected *mesh.Peer) {
+	isDistant := func(peer *mesh.Peer) bool { return peer.IsUsable() && peer.RoundTrip > nearRoundTrip }
+	prefersDistant, bestScore := !slices.ContainsFunc(f.sources, isDistant), -1.0
+	for _, peer := range f.mesh.GetPeers() {
+		if !f.isCandidate(peer) {
+			continue
+		}
+		score := f.mesh.Random.Float64()
+		if isDistant(peer) == prefersDistant {
+			score++
+		}
+		if score > bestScore {
+			selected, bestScore = peer, score
+		}
+	}
+	return selected
+}
+
+// replaceSource makes a peer that has repaired a gap a feed, in place of the least useful one.
+func (f *Feeds) replaceSource(peer *mesh.Peer) {
+	if !f.isCandidate(peer) || f.mesh.Now() < f.replacedAt+replacementInterval {
+		return
+	}
+	if f.replacedAt = f.mesh.Now(); len(f.sources) == SourceCount {
+		f.removeSource(slices.MinFunc(f.sources, func(a, b *mesh.Peer) int {
+			return cmp.Compare(f.peers[a.Index].score, f.peers[b.Index].score)
+		}))
+	}
+	f.addSource(peer)
+}
+
+func (f *Feeds) addSource(peer *mesh.Peer) {
+	f.sources = append(f.sources, peer)
+	f.sendControl(peer, kindSubscribe)
+	for _, topic := range f.topics {
+		f.sendRequest(peer, topic)
+	}
+	f.sourcesTimer.FireWithin(scoreHalfLife)
+}
+
+// removeSource also answers a refusal, which may have crossed a later subscription.
+func (f *Feeds) removeSource(peer *mesh.Peer) {
+	if slices.Contains(f.sources, peer) {
+		f.sources = removePeer(f.sources, peer)
+		f.sendControl(peer, kindUnsubscribe)
+	}
+}
+
+func (f *Feeds) decayScores() {
+	for _, peer := range f.mesh.GetPeers() {
+		f.peers[peer.Index].score /= 2
+	}
+	f.sourcesTimer.Reset(scoreHalfLife)
+}
