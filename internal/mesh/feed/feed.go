@@ -1,8 +1,8 @@
 // Package feed floods small items over a mesh. A node subscribes to a few peers, its feeds, and serves a bounded number
 // of subscribers. All topics share the subscriptions, and so their packets.
 //
-// A topic sends its own new items to all peers, and the items that it has verified to GetSubscribers. Its section of the
-// status is its inventory. If a peer's inventory shows an item that the feeds do not deliver, the node requests it
+// A topic sends its own new items to all peers, and the items that it has verified to GetSubscribers. Its section of
+// a status is its inventory. If a peer's inventory shows an item that the feeds do not deliver, the node requests it
 // there, and a peer that then delivers replaces the least useful feed. So an item crosses any path that exists.
 package feed
 
