@@ -24,9 +24,9 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
-	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/votefeed/votestore"
 )
 
 const (

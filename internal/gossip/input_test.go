@@ -15,9 +15,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
-	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/votefeed/votestore"
 )
 
 // isolatedNode has no connections or goroutines. Tests hand it messages and then read the recorder.

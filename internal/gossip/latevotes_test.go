@@ -10,7 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
-	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
+	"github.com/haltsafe/haltsafe/internal/votefeed/votestore"
 )
 
 // machineHandler connects gossip to the consensus machine of a node without a key.

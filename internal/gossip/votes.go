@@ -3,7 +3,7 @@ package gossip
 import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
-	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
+	"github.com/haltsafe/haltsafe/internal/votefeed/votestore"
 )
 
 // receiveVotes stores the votes of an envelope. It runs outside the mutex.
