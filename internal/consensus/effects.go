@@ -29,16 +29,24 @@ type UpdatePolka struct{ Polka *chain.VoteGroup }
 type BuildBlock struct {
 	Height int64
 	Round  int32
+	// Proposer is the key that will sign the proposal.
+	Proposer chain.Address
 	// UseEarliestTime asks for the time just after the previous block's, which every clock accepts.
 	UseEarliestTime bool
 	// TimedOutRoundCount is the number of earlier rounds of Height in which a timeout expired.
 	TimedOutRoundCount int
 }
 
-// Sign asks the signer for a signature. The caller retries until there is a SignResult.
-type Sign struct{ Request protocol.SignRequest }
+// Sign asks the signer for signatures, in order. The caller retries each request until it has a KeyResult.
+type Sign struct{ Requests []KeyRequest }
 
-// PublishProposal spreads a proposal of this node's key with its block, which the node holds.
+// KeyRequest is a request for one key.
+type KeyRequest struct {
+	Key chain.PublicKey
+	protocol.SignRequest
+}
+
+// PublishProposal spreads a proposal of one of this node's keys with its block, which the node holds.
 type PublishProposal struct{ Proposal chain.SignedMessage }
 
 // PublishVotes spreads votes that came from the signer, of the current or the previous height.

@@ -92,11 +92,27 @@ type Congestion struct {
 // Timer answers ScheduleTimer.
 type Timer struct{}
 
-// SignResult answers Sign.
-type SignResult struct{ Result protocol.SignResult }
+// SetKeys replaces Config.Keys. Results and records of any other key are ignored.
+type SetKeys struct{ Keys []chain.PublicKey }
 
-// SignerRecord carries the key's record, read back from the signer. Nothing is signed before the first one.
-type SignerRecord struct{ Record protocol.Record }
+// SignResults answers requests of Sign. The votes of one event are published in one group per message, and each event
+// costs time linear in the keys, so the caller passes all the results that it has.
+type SignResults struct{ Results []KeyResult }
+
+// KeyResult answers a KeyRequest.
+type KeyResult struct {
+	Key chain.PublicKey
+	protocol.SignResult
+}
+
+// SignerRecords carries records that were read back from the signer. A key signs nothing before its first one.
+type SignerRecords struct{ Records []KeyRecord }
+
+// KeyRecord is the record of one key.
+type KeyRecord struct {
+	Key chain.PublicKey
+	protocol.Record
+}
 
 // Reachability lists the validators that the network layer can reach. It only shortens timeouts.
 type Reachability struct{ Reachable chain.Bitmap }
@@ -114,6 +130,7 @@ func (BlockStored) isEvent()      {}
 func (RoleOverride) isEvent()     {}
 func (Congestion) isEvent()       {}
 func (Timer) isEvent()            {}
-func (SignResult) isEvent()       {}
-func (SignerRecord) isEvent()     {}
+func (SetKeys) isEvent()          {}
+func (SignResults) isEvent()      {}
+func (SignerRecords) isEvent()    {}
 func (Reachability) isEvent()     {}

@@ -64,14 +64,22 @@ func (m *futureMessages) takeThrough(
 			}
 			if message.Step == chain.StepProposal {
 				proposals = append(proposals, message)
-			} else if offset := slices.IndexFunc(groups,
-				func(group *chain.VoteGroup) bool { return group.Message == message.Message }); offset >= 0 {
-				groups[offset].Add(index, message.Signature)
 			} else {
-				groups = append(groups, chain.NewVoteGroup(index, message))
+				groups = addToGroups(groups, index, message)
 			}
 		}
 		m.byValidator[index] = messages
 	}
 	return proposals, groups
+}
+
+// addToGroups adds the vote of validator index to the group of its message, which it appends if there is none.
+func addToGroups(groups []*chain.VoteGroup, index int, vote chain.SignedMessage) []*chain.VoteGroup {
+	for _, group := range groups {
+		if group.Message == vote.Message {
+			group.Add(index, vote.Signature)
+			return groups
+		}
+	}
+	return append(groups, chain.NewVoteGroup(index, vote))
 }

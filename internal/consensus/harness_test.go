@@ -27,6 +27,7 @@ type testNode struct {
 	chain      *chaintest.Chain
 	validators *chain.ValidatorSet
 	index      int
+	key        chain.PublicKey
 	machine    *Machine
 	lastCommit *chain.VoteGroup
 	updates    []chain.Validator
@@ -41,7 +42,7 @@ func newTestNode(t *testing.T, index int) *testNode {
 
 func newTestNodeWithConfig(t *testing.T, index int, role Role, powers ...int64) *testNode {
 	node := newUnreadTestNode(t, index, role, powers...)
-	node.handle(SignerRecord{})
+	node.receiveRecord(protocol.Record{})
 	return node
 }
 
@@ -51,7 +52,8 @@ func newUnreadTestNode(t *testing.T, index int, role Role, powers ...int64) *tes
 	node.validators = node.chain.State.Validators
 	config := Config{Role: role, Timeouts: timeouts}
 	if index != noValidator {
-		config.PublicKey = new(node.validators.At(index).PublicKey)
+		node.key = node.validators.At(index).PublicKey
+		config.Keys = []chain.PublicKey{node.key}
 	}
 	node.machine = NewMachine(config)
 	node.handle(StartHeight{Height: 1, Validators: node.validators, BlockInterval: time.Second})
@@ -60,12 +62,25 @@ func newUnreadTestNode(t *testing.T, index int, role Role, powers ...int64) *tes
 
 func (n *testNode) handle(event Event) {
 	for _, effect := range n.machine.Handle(n.now, event) {
-		if schedule, isTimer := effect.(ScheduleTimer); isTimer {
-			n.timer = instant{at: schedule.At, isSet: true}
-		} else {
+		switch effect := effect.(type) {
+		case ScheduleTimer:
+			n.timer = instant{at: effect.At, isSet: true}
+		case Sign:
+			for request := range slices.Chunk(effect.Requests, 1) {
+				n.effects = append(n.effects, Sign{Requests: request})
+			}
+		default:
 			n.effects = append(n.effects, effect)
 		}
 	}
+}
+
+func (n *testNode) receiveRecord(record protocol.Record) {
+	n.handle(SignerRecords{Records: []KeyRecord{{Key: n.key, Record: record}}})
+}
+
+func (n *testNode) receiveResult(result protocol.SignResult) {
+	n.handle(SignResults{Results: []KeyResult{{Key: n.key, SignResult: result}}})
 }
 
 // advanceClock sends only the Timer events that the machine has asked for.
@@ -108,7 +123,7 @@ func (n *testNode) receiveBlock(round int32, block chain.BlockID, polRound int32
 // takeRequest requires that the oldest open request is the given one.
 func (n *testNode) takeRequest(round int32, step chain.Step, block chain.BlockID) protocol.SignRequest {
 	n.t.Helper()
-	request := takeEffect[Sign](n).Request
+	request := takeEffect[Sign](n).Requests[0].SignRequest
 	require.Equal(n.t, n.newMessage(round, step, block).String(), request.Message.String())
 	return request
 }
@@ -122,9 +137,9 @@ func (n *testNode) signRequest(round int32, step chain.Step, block chain.BlockID
 }
 
 func (n *testNode) returnSignature(requested, signed chain.Message) {
-	n.handle(SignResult{Result: protocol.SignResult{
+	n.receiveResult(protocol.SignResult{
 		Requested: requested, Outcome: protocol.OutcomeSigned, Signed: n.chain.Sign(n.validators, n.index, signed),
-	}})
+	})
 }
 
 func (n *testNode) requireNoRequest() {

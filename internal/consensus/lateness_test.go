@@ -29,7 +29,7 @@ func (n *testNode) runSlowRound(proposalDuration, validationDuration time.Durati
 	n.receiveProposal(round, block, noRound)
 	n.advanceClock(validationDuration)
 	n.handle(BlockValidated{Height: 1, Block: block, Valid: true, Timely: true})
-	hasPrevoted := takeEffect[Sign](n).Request.Message.Block == block
+	hasPrevoted := takeEffect[Sign](n).Requests[0].Message.Block == block
 	n.failRound(round)
 	n.advanceClock(2 * timeouts.FailedRound)
 	return hasPrevoted

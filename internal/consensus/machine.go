@@ -5,6 +5,8 @@
 // and Milosevic, 2018). An event only records facts. The rules are then evaluated on the whole
 // state until none applies, so the order of arrival does not matter.
 //
+// A machine votes for any number of keys, as one machine per key would if all of them received every message at once.
+//
 // The machine persists nothing. Its write-ahead log is the signer, which stores the lock and the
 // certificates of every request and returns them after a restart.
 package consensus
@@ -30,25 +32,25 @@ const (
 	RoleStandby
 )
 
-// Config is the fixed configuration of a machine.
+// Config is the configuration of a machine.
 type Config struct {
-	// PublicKey is nil for a node that only follows the chain.
-	PublicKey *chain.PublicKey
-	Role      Role
-	Timeouts  Timeouts
+	// Keys are distinct, and empty for a node that only follows the chain. SetKeys replaces them.
+	Keys     []chain.PublicKey
+	Role     Role
+	Timeouts Timeouts
 }
 
 // Machine runs consensus for one node. It is not safe for concurrent use.
 type Machine struct {
-	config       Config
-	ownAddress   chain.Address
-	signer       signerState
-	roleOverride RoleOverride
-	reputation   reputation
+	config          Config
+	keys            []*ownKey
+	keysByPublicKey map[chain.PublicKey]*ownKey
+	roleOverride    RoleOverride
+	reputation      reputation
 	// These are moving averages of the time from when a block was due to its proposal, and from there to its decision.
 	proposalTime, roundTime time.Duration
 	overloadDelay           time.Duration
-	// closingDelay is how long the last round outlasted this node's request for its precommit or skip.
+	// closingDelay is how long the last round outlasted this node's first request for a precommit or skip.
 	closingDelay time.Duration
 	// previous is the decision of the height below the current one, or nil.
 	previous *decision
@@ -65,14 +67,11 @@ type heightState struct {
 	number     int64
 	startedAt  time.Duration
 	validators *chain.ValidatorSet
-	// ownIndex is the index of the node's key in validators, or noValidator.
-	ownIndex int
 	// votes holds the current round and the retainedRounds below it.
 	votes  map[int32]*roundVotes
 	future futureMessages
 	blocks blockTable
-	// lock is the paper's lockedValue and lockedRound. validPolka proves validValue and validRound.
-	lock                           lock
+	// validPolka proves the paper's validValue and validRound.
 	validPolka                     *chain.VoteGroup
 	validPolkaAt                   time.Duration
 	decision                       *decision
@@ -85,41 +84,28 @@ type heightState struct {
 	lateness          lateness
 }
 
-type lock struct {
-	round int32
-	block chain.BlockID
-}
-
 // roundState is reset when a round begins.
 type roundState struct {
 	number      int32
 	votes       *roundVotes
 	certificate chain.Certificate
 	startedAt   time.Duration
-	// step is that of the node's last vote in this round, and StepProposal before its prevote.
-	step          chain.Step
-	stepStartedAt time.Duration
-	// refusedAt is when the signer refused the vote of step.
-	refusedAt  instant
-	proposal   *chain.SignedMessage
-	proposedAt instant
+	proposal    *chain.SignedMessage
+	proposedAt  instant
 	// progressAt is the time of the last BlockProgress.
 	progressAt time.Duration
 	proposer   proposerState
 	// anyQuorumAt and closingQuorumAt start the timeouts of lines 34 and 47.
-	anyQuorumAt, closingQuorumAt         instant
-	hasExpiredTimeout, isBurned, hasBody bool
+	anyQuorumAt, closingQuorumAt instant
+	hasExpiredTimeout, hasBody   bool
 }
 
 // NewMachine returns a machine that waits for StartHeight.
 func NewMachine(config Config) *Machine {
-	machine := &Machine{config: config, height: heightState{ownIndex: noValidator, lock: lock{round: noRound}}}
-	machine.reputation = reputation{}
+	machine := &Machine{config: config, reputation: reputation{}}
 	machine.proposalTime = config.Timeouts.Propose * 4 / 5
 	machine.roundTime = config.Timeouts.Propose
-	if config.PublicKey != nil {
-		machine.ownAddress = config.PublicKey.Address()
-	}
+	machine.setKeys(config.Keys)
 	return machine
 }
 
@@ -143,7 +129,7 @@ func (m *Machine) Handle(now time.Duration, event Event) []Effect {
 
 func (m *Machine) recordEventBeforeStart(event Event) {
 	switch event.(type) {
-	case StartHeight, SignerRecord:
+	case StartHeight, SetKeys, SignerRecords:
 		m.recordEvent(event)
 	}
 }
@@ -181,10 +167,12 @@ func (m *Machine) recordEvent(event Event) {
 		}
 	case Timer:
 		m.timerSet = instant{}
-	case SignResult:
-		m.handleSignResult(event.Result)
-	case SignerRecord:
-		m.handleRecord(event.Record)
+	case SetKeys:
+		m.setKeys(event.Keys)
+	case SignResults:
+		m.handleSignResults(event.Results)
+	case SignerRecords:
+		m.handleRecords(event.Records)
 	case Reachability:
 		m.updateReachability(event)
 	default:
@@ -193,43 +181,3 @@ func (m *Machine) recordEvent(event Event) {
 }
 
 func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
-
-// Status is a snapshot of the machine for reports. Rounds are -1 and IDs nil where there is none.
-type Status struct {
-	Height int64
-	Round  int32
-	// Step is that of the node's last vote in Round, and StepProposal before its prevote.
-	Step                              chain.Step
-	Decided                           bool
-	LockedRound, ValidRound           int32
-	LockedBlock, ValidBlock, Proposal chain.BlockID
-	// Prevotes and Precommits list the validators whose votes in Round have been counted.
-	Prevotes, Precommits chain.Bitmap
-	// DueAt is when the block of Round is due, and NextDueAt when the next is if Proposal is decided.
-	DueAt, NextDueAt time.Duration
-	// YieldsProposal is set while the key's other node goes first.
-	YieldsProposal bool
-}
-
-// Status returns the machine's current state.
-func (m *Machine) Status() Status {
-	status := Status{
-		Height: m.height.number, Round: m.round.number, Step: m.round.step, Decided: m.height.decision != nil,
-		LockedRound: m.height.lock.round, LockedBlock: m.height.lock.block, ValidRound: noRound,
-	}
-	if polka := m.height.validPolka; polka != nil {
-		status.ValidRound, status.ValidBlock = polka.Round, polka.Block
-	}
-	if m.round.proposal != nil {
-		status.Proposal = m.round.proposal.Block
-		next := schedule{interval: m.height.schedule.interval}
-		next.follow(m.height.schedule, m.round.proposedAt)
-		status.NextDueAt = next.dueAt
-	}
-	status.DueAt = m.getDueTime()
-	status.YieldsProposal = m.getHedge() > 0
-	if votes := m.round.votes; votes != nil {
-		status.Prevotes, status.Precommits = votes.prevotes.voters.Clone(), votes.precommits.voters.Clone()
-	}
-	return status
-}

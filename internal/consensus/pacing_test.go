@@ -98,7 +98,7 @@ func TestStandbyHedges(t *testing.T) {
 	})
 	t.Run("not when the primary is silent", func(t *testing.T) {
 		node := newTestNodeWithConfig(t, 0, RoleStandby, 1, 1, 1, 1)
-		node.handle(SignResult{Result: protocol.SignResult{Outcome: protocol.OutcomeSigned, PrimarySilent: true}})
+		node.receiveResult(protocol.SignResult{Outcome: protocol.OutcomeSigned, PrimarySilent: true})
 		takeEffect[BuildBlock](node)
 	})
 	t.Run("nil prevote", func(t *testing.T) {

@@ -88,18 +88,30 @@ func (p *presence) listRegularSigners() chain.Bitmap {
 	return regular
 }
 
+// outlook is what the evidence of presence says about the current round. It costs time linear in the validators, and is
+// the same for all keys but the proposer.
+type outlook struct {
+	isProposer, isProposerAbsent, isHopeless bool
+}
+
+// assessRound returns the outlook of the round's proposer, which waits for itself, or that of any other key.
+func (m *Machine) assessRound(isProposer bool) outlook {
+	// A skip closes the proposal's slot.
+	hasSkipped := m.round.votes.skips.voters.Has(m.height.validators.ProposerAt(m.round.number))
+	isAbsent := m.round.proposal == nil && (hasSkipped || !isProposer && m.isProposerAbsent())
+	return outlook{isProposer: isProposer, isProposerAbsent: isAbsent, isHopeless: m.isRoundHopeless(isAbsent)}
+}
+
 // isRoundHopeless reports whether, at the end of a halt, the reachable validators cannot commit in this round. A skip
 // then ends it in one step and without timeouts. On a live chain a wrong guess would cost the key a block, so there
 // the node prevotes nil instead.
-func (m *Machine) isRoundHopeless() bool {
+func (m *Machine) isRoundHopeless(isProposerAbsent bool) bool {
 	height, votes := &m.height, m.round.votes
-	if height.presence.reachable == nil || m.now-height.startedAt < height.schedule.interval+haltDuration ||
-		m.getHedge() > 0 {
+	if height.presence.reachable == nil || m.now-height.startedAt < height.schedule.interval+haltDuration {
 		return false
 	}
 	proposer := height.validators.ProposerAt(m.round.number)
-	if m.round.proposal == nil && votes.prevotes.leader == nil && !height.presence.reachable.Has(proposer) &&
-		m.isProposerAbsent() {
+	if isProposerAbsent && votes.prevotes.leader == nil && !height.presence.reachable.Has(proposer) {
 		return true
 	}
 	present := height.presence.reachable.Clone()
@@ -118,12 +130,9 @@ func (m *Machine) isProposerAbsent() bool {
 	height, presence := &m.height, &m.height.presence
 	proposer := height.validators.ProposerAt(m.round.number)
 	switch {
-	case m.round.votes.skips.voters.Has(proposer):
-		// A skip closes the proposal's slot.
+	case m.isProposerDistrusted(proposer):
 		return true
-	case proposer != height.ownIndex && m.isProposerDistrusted(proposer):
-		return true
-	case proposer == height.ownIndex || m.hasVotedRecently(proposer):
+	case m.hasVotedRecently(proposer):
 		return false
 	case presence.reachable != nil && !presence.reachable.Has(proposer):
 		return true

@@ -28,7 +28,7 @@ func TestProgressRestartsBlockTimeoutUpToBound(t *testing.T) {
 			node.advanceClock(node.machine.getDueTime() - node.now)
 			node.receiveProposal(0, blockX, noRound)
 			var wait time.Duration
-			for ; node.machine.round.step == chain.StepProposal; wait += progressPeriod {
+			for ; node.machine.Status().Step == chain.StepProposal; wait += progressPeriod {
 				if wait <= test.progressDuration {
 					node.handle(test.event)
 				}

@@ -10,22 +10,17 @@ const maxRefusedRounds = 2
 type proposerState struct {
 	// hasStarted means that the node has asked for a new block or for a signature.
 	hasStarted bool
-	// unpublished is a proposal of the node's key that waits for its block.
+	// unpublished is a proposal of one of the node's keys that waits for its block.
 	unpublished *chain.SignedMessage
 }
 
-func (m *Machine) isProposer() bool {
-	height := &m.height
-	return height.ownIndex != noValidator && height.validators.ProposerAt(m.round.number) == height.ownIndex
-}
-
-// propose is lines 14-19, once the block is due.
-func (m *Machine) propose() {
+// propose is lines 14-19, once the block is due. key is the round's proposer.
+func (m *Machine) propose(key *ownKey) {
 	height, round := &m.height, &m.round
-	if round.proposer.hasStarted || round.proposal != nil || !m.isProposer() || !round.votes.canReachPolka() {
+	if round.proposer.hasStarted || round.proposal != nil || !round.votes.canReachPolka() {
 		return
 	}
-	readyAt := max(m.getDueTime(), m.getLatePrecommitDeadline()) + m.getHedge()
+	readyAt := max(m.getDueTime(), m.getLatePrecommitDeadline()) + m.getHedge(key)
 	if !m.hasReached(readyAt) {
 		return
 	}
@@ -37,11 +32,11 @@ func (m *Machine) propose() {
 	}
 	round.proposer.hasStarted = true
 	if block != nil {
-		m.requestProposal(block)
+		m.requestProposal(key, block)
 	} else {
 		useEarliestTime := height.refusedRoundCount >= maxRefusedRounds
 		m.emit(BuildBlock{
-			Height: height.number, Round: round.number, UseEarliestTime: useEarliestTime,
+			Height: height.number, Round: round.number, Proposer: key.address, UseEarliestTime: useEarliestTime,
 			TimedOutRoundCount: height.timedOutRoundCount,
 		})
 	}
@@ -62,9 +57,12 @@ func (m *Machine) proposeBuiltBlock(event BlockBuilt) {
 	if event.Height == m.height.number {
 		m.observeArrival(event.Round, event.Duration)
 	}
-	if event.Height == m.height.number && event.Round == round.number && m.height.decision == nil &&
-		round.step == chain.StepProposal && round.proposal == nil {
-		m.requestProposal(m.height.blocks.get(event.Block))
+	if event.Height != m.height.number || event.Round != round.number || m.height.decision != nil ||
+		round.proposal != nil {
+		return
+	}
+	if key := m.findProposerKey(); key != nil && key.record != nil && key.round.step == chain.StepProposal {
+		m.requestProposal(key, m.height.blocks.get(event.Block))
 	}
 }
 

@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 // measureWithheldTurn ends a round 0 that has no proposal, and returns how long after the due time the node prevoted.
 func (n *testNode) measureWithheldTurn() time.Duration {
-	for n.machine.round.step == chain.StepProposal {
+	for n.machine.Status().Step == chain.StepProposal {
 		n.advanceClock(10 * time.Millisecond)
 	}
 	wait := n.now - n.machine.height.schedule.dueAt
@@ -57,7 +58,7 @@ func TestSkipRoundOfUnreachableProposerOnlyAfterHalt(t *testing.T) {
 		node := newUnreadTestNode(t, nonProposer, RolePrimary, 1, 1, 1, 1)
 		node.advanceClock(silence)
 		node.handle(Reachability{Reachable: chain.Bitmap{0b1110}})
-		node.handle(SignerRecord{})
+		node.receiveRecord(protocol.Record{})
 		node.takeRequest(0, expected, nilBlock)
 	}
 }

@@ -73,7 +73,7 @@ func TestRefuseFutureBlockTimeThatHalfThePowerAccepts(t *testing.T) {
 
 func TestProposeEarliestTimeWhenQuorumNeedsSlowClock(t *testing.T) {
 	node := newTestNode(t, newTestNode(t, nonProposer).validators.ProposerAt(maxRefusedRounds))
-	others := slices.DeleteFunc([]int{0, 1, 2, 3}, func(index int) bool { return index == node.machine.height.ownIndex })
+	others := slices.DeleteFunc([]int{0, 1, 2, 3}, func(index int) bool { return index == node.machine.keys[0].index })
 	for round, block := range []chain.BlockID{blockY, blockX} {
 		round := int32(round)
 		node.receiveBlock(round, block, noRound)
@@ -108,7 +108,7 @@ func TestLockHoldsUntilLaterPolka(t *testing.T) {
 	node.receiveVotes(1, chain.StepPrevote, blockY, 0, 1, 2)
 	request := node.signRequest(2, chain.StepPrevote, blockY)
 	require.EqualValues(t, 1, request.ProofOfLockRound)
-	require.Equal(t, blockX, node.machine.Status().LockedBlock)
+	require.Equal(t, blockX, node.machine.GetKeyStatus(node.key).LockedBlock)
 }
 
 func TestOlderPolkaDoesNotLiftLock(t *testing.T) {

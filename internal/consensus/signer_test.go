@@ -11,7 +11,7 @@ import (
 )
 
 func (n *testNode) refuseRequest(request protocol.SignRequest, outcome protocol.Outcome, lock protocol.Lock) {
-	n.handle(SignResult{Result: protocol.SignResult{Requested: request.Message, Outcome: outcome, Lock: lock}})
+	n.receiveResult(protocol.SignResult{Requested: request.Message, Outcome: outcome, Lock: lock})
 }
 
 func TestNothingIsSignedBeforeReadBack(t *testing.T) {
@@ -19,11 +19,11 @@ func TestNothingIsSignedBeforeReadBack(t *testing.T) {
 	node.receiveBlock(0, blockX, noRound)
 	node.advanceClock(time.Minute)
 	node.requireNoRequest()
-	node.handle(SignerRecord{
-		Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}},
+	node.receiveRecord(protocol.Record{
+		ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}},
 	})
 	node.requireNoRequest()
-	node.handle(SignerRecord{})
+	node.receiveRecord(protocol.Record{})
 	node.signRequest(0, chain.StepPrevote, blockX)
 }
 
@@ -34,17 +34,19 @@ func TestRestartResumesFromRecord(t *testing.T) {
 		node.newVotes(999, chain.StepPrecommit, nilBlock, 0, 1), node.newVotes(999, chain.StepSkip, nilBlock, 2),
 	}
 	polka := node.newVotes(7, chain.StepPrevote, blockX, 0, 1, 2)
-	node.handle(SignerRecord{Record: protocol.Record{
+	node.receiveRecord(protocol.Record{
 		ProtectionState: protocol.ProtectionState{
 			HighWaterMark: prevote.Position, Lock: protocol.Lock{Height: 1, Round: 7, Block: blockX},
 		},
 		Issued: []chain.SignedMessage{prevote}, RoundCertificate: certificate, Polka: polka,
-	}})
+	})
 
 	require.Equal(t, Status{
-		Height: 1, Round: 1000, Step: chain.StepPrevote, LockedRound: 7, LockedBlock: blockX, ValidRound: 7,
+		Height: 1, Round: 1000, Step: chain.StepPrevote, ValidRound: 7,
 		ValidBlock: blockX, Prevotes: chain.Bitmap{1 << nonProposer},
 	}, node.machine.Status())
+	require.Equal(t, KeyStatus{Step: chain.StepPrevote, LockedRound: 7, LockedBlock: blockX},
+		node.machine.GetKeyStatus(node.key))
 	for _, expected := range []*chain.VoteGroup{
 		polka, certificate[0], certificate[1], chain.NewVoteGroup(node.index, prevote),
 	} {
@@ -60,10 +62,8 @@ func TestRestartResumesFromRecord(t *testing.T) {
 func TestCommitInRecordDecides(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	commit := node.newVotes(3, chain.StepPrecommit, blockX, 0, 1, 2)
-	node.handle(SignerRecord{
-		Record: protocol.Record{
-			ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}, Commit: commit,
-		},
+	node.receiveRecord(protocol.Record{
+		ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}, Commit: commit,
 	})
 	require.Equal(t, commit, takeEffect[Decide](node).Commit)
 }
@@ -75,7 +75,7 @@ func TestLockRefusalIsAdopted(t *testing.T) {
 	node.refuseRequest(node.takeRequest(1, chain.StepPrevote, blockY), protocol.OutcomeLocked,
 		protocol.Lock{Height: 1, Block: blockX})
 	node.signRequest(1, chain.StepPrevote, nilBlock)
-	require.Equal(t, blockX, node.machine.Status().LockedBlock)
+	require.Equal(t, blockX, node.machine.GetKeyStatus(node.key).LockedBlock)
 	require.Equal(t, blockX, takeEffect[FetchBlock](node).Block)
 }
 
@@ -93,7 +93,7 @@ func TestWinnersPrecommitIsPublishedAndLocks(t *testing.T) {
 	node.returnSignature(node.takeRequest(0, chain.StepPrecommit, nilBlock).Message,
 		node.newMessage(0, chain.StepPrecommit, blockX))
 	require.Equal(t, blockX, takeEffect[PublishVotes](node).Group.Block)
-	require.Equal(t, blockX, node.machine.Status().LockedBlock)
+	require.Equal(t, blockX, node.machine.GetKeyStatus(node.key).LockedBlock)
 }
 
 func TestWinnersProposalIsPublishedWithItsBlock(t *testing.T) {
@@ -114,10 +114,8 @@ func TestWinnersProposalIsPublishedWithItsBlock(t *testing.T) {
 
 func TestBurnedRoundsAreSkippedOnEntry(t *testing.T) {
 	node := newTestNode(t, nonProposer)
-	node.handle(SignerRecord{
-		Record: protocol.Record{
-			ProtectionState: protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 1, Round: 1}},
-		},
+	node.receiveRecord(protocol.Record{
+		ProtectionState: protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 1, Round: 1}},
 	})
 	for round := range int32(2) {
 		node.signRequest(round, chain.StepSkip, nilBlock)
@@ -164,13 +162,11 @@ func TestLatePrecommitPrecedesNextHeight(t *testing.T) {
 	commit := node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2)
 	firstValidators := node.validators
 	node.startNextHeight(commit)
-	request := takeEffect[Sign](node).Request
+	request := takeEffect[Sign](node).Requests[0].SignRequest
 	require.Equal(t, commit.Message, request.Message)
 
 	signed := node.chain.Sign(firstValidators, node.index, request.Message)
-	node.handle(SignResult{
-		Result: protocol.SignResult{Requested: request.Message, Outcome: protocol.OutcomeSigned, Signed: signed},
-	})
+	node.receiveResult(protocol.SignResult{Requested: request.Message, Outcome: protocol.OutcomeSigned, Signed: signed})
 	require.Equal(t, chain.NewVoteGroup(node.index, signed), takeEffect[PublishVotes](node).Group)
 }
 
@@ -183,7 +179,7 @@ func TestLatePrecommitFollowsACatchUp(t *testing.T) {
 		Height: 3, Validators: node.validators, LastValidators: node.validators, BlockInterval: time.Second,
 		LastCommit: node.chain.SignGroup(node.validators, message, 0, 1, 2), RecordedCommit: recorded,
 	})
-	request := takeEffect[Sign](node).Request
+	request := takeEffect[Sign](node).Requests[0].SignRequest
 	require.Equal(t, message, request.Message)
 	require.Equal(t, recorded, request.LastCommit)
 }
@@ -191,9 +187,7 @@ func TestLatePrecommitFollowsACatchUp(t *testing.T) {
 func TestLatePrecommitRecoversSignatureOfDeadTwin(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	commit := node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2)
-	node.handle(SignerRecord{
-		Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: commit.Position}},
-	})
+	node.receiveRecord(protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: commit.Position}})
 	node.handle(Votes{Group: commit})
 	node.signRequest(0, chain.StepPrecommit, blockX)
 	require.Equal(t, commit.Message, takeEffect[PublishVotes](node).Group.Message)

@@ -106,8 +106,10 @@ func (m *Machine) hasBareQuorum() bool {
 // recordClosingDelay runs when the current round ends.
 func (m *Machine) recordClosingDelay() {
 	m.closingDelay = 0
-	if m.round.step >= chain.StepPrecommit {
-		m.closingDelay = min(m.now-m.round.stepStartedAt, m.config.Timeouts.Propose)
+	for _, key := range m.keys {
+		if key.round.step >= chain.StepPrecommit {
+			m.closingDelay = max(m.closingDelay, min(m.now-key.round.stepStartedAt, m.config.Timeouts.Propose))
+		}
 	}
 }
 
@@ -164,12 +166,12 @@ func updateAverage(average *time.Duration, sample time.Duration) {
 }
 
 // getHedge returns the delay that lets the primary's proposal or vote reach the signer first.
-func (m *Machine) getHedge() time.Duration {
+func (m *Machine) getHedge(key *ownKey) time.Duration {
 	role := m.config.Role
 	if m.roleOverride.IsSet {
 		role = m.roleOverride.Role
 	}
-	if role != RoleStandby || m.signer.isPrimarySilent {
+	if role != RoleStandby || key.isPrimarySilent {
 		return 0
 	}
 	return m.config.Timeouts.Hedge + m.overloadDelay/2

@@ -14,14 +14,14 @@ type decision struct {
 	decidedAt  time.Duration
 	// finished lists the validators that can add no precommit to the commit.
 	finished voterSet
-	// ownIndex is noValidator if the node's key has no late precommit to sign.
-	ownIndex int
+	// acceptsLatePrecommits is set if the node's keys should still sign the commit.
+	acceptsLatePrecommits bool
 	// lastCommit is that of the height below, which every sign request carries.
 	lastCommit *chain.VoteGroup
 }
 
 func (m *Machine) newDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) *decision {
-	decided := &decision{commit: commit, validators: validators, decidedAt: m.now, ownIndex: noValidator}
+	decided := &decision{commit: commit, validators: validators, decidedAt: m.now}
 	decided.addLateVotes(commit)
 	return decided
 }
@@ -46,7 +46,7 @@ func (m *Machine) decide(commit *chain.VoteGroup) {
 func (m *Machine) recordDecision(commit *chain.VoteGroup) {
 	height := &m.height
 	height.decision = m.newDecision(commit, height.validators)
-	height.decision.ownIndex, height.decision.lastCommit = height.ownIndex, m.getLastCommit()
+	height.decision.acceptsLatePrecommits, height.decision.lastCommit = true, m.getLastCommit()
 	height.decision.finished.add(height.validators, m.getRoundVotes(commit.Round).precommitOrSkip.members)
 }
 
@@ -63,8 +63,7 @@ func (m *Machine) startHeight(event StartHeight) {
 		return
 	}
 	next := heightState{
-		startedAt: m.now, number: event.Height, validators: event.Validators, ownIndex: m.findOwnIndex(event.Validators),
-		votes: map[int32]*roundVotes{}, lock: lock{round: noRound},
+		startedAt: m.now, number: event.Height, validators: event.Validators, votes: map[int32]*roundVotes{},
 		schedule: schedule{interval: event.BlockInterval, dueAt: m.now},
 	}
 	switch finished := &m.height; {
@@ -72,9 +71,9 @@ func (m *Machine) startHeight(event StartHeight) {
 		m.previous = nil
 	case finished.number == 0 || event.Height > finished.number+1:
 		m.previous = m.newDecision(event.LastCommit, event.LastValidators)
-		// After a short catch-up, the next proposer may still be waiting for this key's precommit.
+		// After a short catch-up, the next proposer may still be waiting for this node's precommits.
 		if finished.number != 0 && event.RecordedCommit != nil {
-			m.previous.ownIndex = m.findOwnIndex(event.LastValidators)
+			m.previous.acceptsLatePrecommits = true
 			m.previous.lastCommit = event.RecordedCommit
 		}
 	default:
@@ -87,9 +86,13 @@ func (m *Machine) startHeight(event StartHeight) {
 		m.previous.addLateVotes(event.LastCommit)
 	}
 	m.height = next
+	for _, key := range m.keys {
+		m.indexKey(key)
+		key.lock = lock{round: noRound}
+	}
 	m.reputation.removeFormerValidators(event.Validators)
 	m.enterRound(0, nil, nil)
-	m.applyRecord()
+	m.applyRecords(m.keys)
 }
 
 // advanceRound is line 67.
@@ -125,7 +128,10 @@ func (m *Machine) skipToRound(trigger *chain.VoteGroup) {
 func (m *Machine) enterRound(number int32, certificate chain.Certificate, trigger *chain.VoteGroup) {
 	height := &m.height
 	maps.DeleteFunc(height.votes, func(round int32, _ *roundVotes) bool { return round < number-retainedRounds })
-	m.round = roundState{number: number, startedAt: m.now, step: chain.StepProposal, certificate: certificate}
+	m.round = roundState{number: number, startedAt: m.now, certificate: certificate}
+	for _, key := range m.keys {
+		key.round = keyRound{step: chain.StepProposal}
+	}
 	round := &m.round
 	round.votes = m.getRoundVotes(number)
 
@@ -148,20 +154,7 @@ func (m *Machine) enterRound(number int32, certificate chain.Certificate, trigge
 		}
 	}
 	m.effects[announcement] = EnterRound{
-		Height: height.number, Round: number, IsProposer: m.isProposer(), LastCommit: m.getLastCommit(),
+		Height: height.number, Round: number, IsProposer: m.findProposerKey() != nil, LastCommit: m.getLastCommit(),
 		Certificate: round.certificate,
-	}
-}
-
-func (m *Machine) setStep(step chain.Step) {
-	round := &m.round
-	round.step, round.stepStartedAt, round.refusedAt = step, m.now, instant{}
-}
-
-// adoptLock is lines 38-39, for a precommit of this node, of the key's other node or of an earlier run.
-func (m *Machine) adoptLock(round int32, block chain.BlockID) {
-	if !block.IsNil() && round > m.height.lock.round {
-		m.height.lock = lock{round: round, block: block}
-		m.fetchBlock(block)
 	}
 }

@@ -33,7 +33,10 @@ type heightState struct {
 func (h *heightState) getNumber() int64 { return h.State.Height + 1 }
 
 func (n *node) startConsensus() {
-	config := consensus.Config{PublicKey: n.publicKey, Timeouts: consensus.DefaultTimeouts()}
+	config := consensus.Config{Timeouts: consensus.DefaultTimeouts()}
+	if n.publicKey != nil {
+		config.Keys = []chain.PublicKey{*n.publicKey}
+	}
 	if n.config.Standby {
 		config.Role = consensus.RoleStandby
 	}
@@ -142,9 +145,11 @@ func (n *node) runEffect(effect core.Effect) {
 	case consensus.ScheduleTimer:
 		n.timer.Reset(effect.At - platform.ReadBootClock())
 	case consensus.Sign:
-		n.requestSignature(effect.Request)
-		if effect.Request.Message.Block.IsNil() {
-			n.pool.SuspectProposer()
+		for _, request := range effect.Requests {
+			n.requestSignature(request.SignRequest)
+			if request.Message.Block.IsNil() {
+				n.pool.SuspectProposer()
+			}
 		}
 	case consensus.PublishVotes:
 		n.network.PublishVotes(effect.Group)
@@ -164,8 +169,10 @@ func (n *node) runEffect(effect core.Effect) {
 		n.logHalt(effect.IsHalted)
 		n.signing.isHaltReported = effect.IsHalted
 		n.publishView()
-	case core.SetOwnStatement:
-		n.network.SetOwnStatement(gossip.Statement(effect.Statement))
+	case core.SetOwnStatements:
+		for _, statement := range effect.Statements {
+			n.network.SetOwnStatement(gossip.Statement(statement))
+		}
 	case core.SetStatementDemand:
 		n.network.SetStatementDemand(effect.IsActive)
 	case core.ScheduleTick:

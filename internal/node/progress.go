@@ -52,15 +52,13 @@ func (n *node) readCondition() core.Condition {
 		n.publishView()
 	}
 	if n.signer != nil {
-		condition.IsSignerReady = n.signer.GetStatus().Ready
 		majority := n.signer.GetMajorityView()
-		condition.IsSignerConnected = n.signer.HasConnectedMajority()
-		condition.IsSignerUnresponsive = n.signer.IsUnresponsive()
-		n.isSignerUnresponsive = condition.IsSignerUnresponsive
-		condition.SignerAnswerAge = n.signer.GetAnswerAge()
-		condition.IsSignerRestored = !majority.IsIntact
-		condition.Record = majority.Record
-		condition.RecordAge = majority.RecordAge
+		n.isSignerUnresponsive = n.signer.IsUnresponsive()
+		condition.Signers = map[chain.PublicKey]core.SignerCondition{*n.publicKey: {
+			IsReady: n.signer.GetStatus().Ready, IsConnected: n.signer.HasConnectedMajority(),
+			IsUnresponsive: n.isSignerUnresponsive, AnswerAge: n.signer.GetAnswerAge(), IsRestored: !majority.IsIntact,
+			Record: majority.Record, RecordAge: majority.RecordAge,
+		}}
 	}
 	return condition
 }
@@ -81,7 +79,7 @@ func (n *node) monitorSigner() error {
 // enqueueTick requires the mutex.
 func (n *node) enqueueTick() {
 	condition := n.readCondition()
-	if n.driver.NeedsRecord(platform.ReadBootClock(), condition) {
+	if len(n.driver.ListKeysToRead(platform.ReadBootClock(), condition)) > 0 {
 		n.signer.RequestRecord()
 	}
 	if n.lacksRespondents() != n.height.MayBeIsolated {

@@ -108,13 +108,17 @@ func (n *node) handleSignerOutput(output session.Output) {
 		}
 	}
 	n.runLocked(func() {
+		var results []consensus.KeyResult
 		for _, result := range output.Results {
 			n.recordResult(result)
-			n.enqueueEvent(consensus.SignResult{Result: result})
+			results = append(results, consensus.KeyResult{Key: *n.publicKey, SignResult: result})
+		}
+		if len(results) > 0 {
+			n.enqueueEvent(consensus.SignResults{Results: results})
 		}
 		if output.Record != nil {
 			n.enqueueTick()
-			n.enqueueEvent(consensus.SignerRecord{Record: *output.Record})
+			n.enqueueEvent(consensus.SignerRecords{Records: []consensus.KeyRecord{{Key: *n.publicKey, Record: *output.Record}}})
 		}
 	})
 }

@@ -21,7 +21,7 @@ var (
 	noSignerLockRule = edit{safety + "/record.go", "case lock.Height == request.Height &&", "case false &&"}
 	noLockAdoption   = []edit{
 		{"consensus/signer.go", "if lock.Height == m.height.number {", "if false {"},
-		{"consensus/signer.go", "if signed.Height == height.number && signed.Step == chain.StepPrecommit {", "if false {"},
+		{"consensus/signer.go", "if signed.Height == m.height.number && signed.Step == chain.StepPrecommit {", "if false {"},
 	}
 	trustListedMachine = edit{
 		safety + "/key.go", "members[p.Index] == p.Member", "members[p.Index].Identity == p.Member.Identity",
@@ -38,7 +38,7 @@ func insertAfter(file, statement, added string) edit {
 func skipStatement(file, text string) edit { return edit{file, text + "\n", text + "\n//"} }
 
 func withoutReadBack(field string) edit {
-	return insertAfter("consensus/signer.go", ".signer.record = &record", "record."+field+" = nil")
+	return insertAfter("consensus/signer.go", "key.record = &record", "record."+field+" = nil")
 }
 
 // These mutants do more than force a condition of the safety core, or show that the simulator detects one that does.

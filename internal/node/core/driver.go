@@ -11,7 +11,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 const (
@@ -40,14 +39,13 @@ type Driver struct {
 	freshness FreshnessTracker
 	halt      HaltDetector
 
-	haltHeight int64
-	startTime  time.Duration
-	state      *chain.State
-	condition  Condition
-	statements statementTable
-	key        keyRecord
-	// signerAnswerTime is the latest time at which the signer is known to have run.
-	signerAnswerTime time.Duration
+	haltHeight      int64
+	startTime       time.Duration
+	state           *chain.State
+	condition       Condition
+	statements      statementTable
+	keys            []*ownKey
+	keysByPublicKey map[chain.PublicKey]*ownKey
 	// resumeTime is the end of the last pause of this process.
 	resumeTime time.Duration
 	// awaitsQuorum is set from the start, or a halt, until the gate opens.
@@ -61,8 +59,8 @@ type Driver struct {
 	// blockTimeOffset is the time of the last such commit minus that of its block, or nil. It serves reports only.
 	blockTimeOffset *time.Duration
 
-	// These hold the values last emitted. ownStatement.Validator is zero on a node without a key.
-	ownStatement               Statement
+	// These hold the values last emitted.
+	ownStatements              []Statement
 	hasDemand, hasReportedHalt bool
 
 	now     time.Duration
@@ -75,9 +73,7 @@ func NewDriver(now time.Duration, config Config) *Driver {
 		machine: consensus.NewMachine(config.Consensus), gate: newCommitGate(), halt: HaltDetector{commitTime: now},
 		haltHeight: config.HaltHeight, startTime: now, statements: statementTable{}, awaitsQuorum: true,
 	}
-	if key := config.Consensus.PublicKey; key != nil {
-		d.ownStatement = Statement{Validator: key.Address(), Height: -1}
-	}
+	d.setKeys(config.Consensus.Keys)
 	return d
 }
 
@@ -102,14 +98,16 @@ func (d *Driver) Handle(now time.Duration, event Event) []Effect {
 			}
 		}
 		d.evaluateStatements()
-	case consensus.SignerRecord:
-		d.key.mergeRecord(event.Record)
+	case consensus.SetKeys:
+		d.setKeys(event.Keys)
 		d.evaluateStatements()
 		d.runMachine(event)
-	case consensus.SignResult:
-		if event.Result.Outcome == protocol.OutcomeSigned {
-			d.gate.observeOwnVote(now, event.Result.Signed, d.halt.interval)
-		}
+	case consensus.SignerRecords:
+		d.mergeRecords(event.Records)
+		d.evaluateStatements()
+		d.runMachine(event)
+	case consensus.SignResults:
+		d.observeResults(event.Results)
 		d.runMachine(event)
 	case consensus.Event:
 		d.runMachine(event)
@@ -132,12 +130,7 @@ func (d *Driver) startHeight(event StartHeight) {
 		}
 		blockDuration := time.Duration(state.LastBlockID.Time - d.state.LastBlockID.Time)
 		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.gate.takeCredit(blockDuration, d.halt.interval))
-		hasOwnPrecommit := d.gate.observeRecordedCommit(d.now, event.RecordedCommit, min(blockDuration, d.halt.interval))
-		// A block that records a precommit from after the node's start is itself from after it.
-		ownBound := d.statements.getSummary(d.ownStatement.Validator).minPrecommitBound
-		if hasOwnPrecommit && event.RecordedCommit.Height > ownBound {
-			d.freshness.isConfirmed = true
-		}
+		d.observeRecordedCommit(event.RecordedCommit, min(blockDuration, d.halt.interval))
 	}
 	d.state = state
 	d.setCondition(event.Condition)
@@ -168,11 +161,8 @@ func (d *Driver) runMachine(event consensus.Event) {
 			}
 			continue
 		case consensus.Sign:
-			// The statement must change before the signature can exist.
-			if vote := effect.Request.Message; vote.Step == chain.StepPrecommit && !vote.Block.IsNil() {
-				d.key.observeVote(vote)
-				d.updateOwnStatement()
-			}
+			// The statements must change before the signatures can exist.
+			d.observeRequests(effect.Requests)
 		}
 		d.emitEffect(effect)
 	}
@@ -180,7 +170,7 @@ func (d *Driver) runMachine(event consensus.Event) {
 
 // evaluateStatements recomputes all that follows from the statements and the time.
 func (d *Driver) evaluateStatements() {
-	d.updateOwnStatement()
+	d.updateOwnStatements()
 	d.freshness.observeStatements(d.state, d.statements)
 	d.gate.observeStatements(d.state, d.statements, d.freshness.lag)
 	d.isLagging = d.freshness.lag > 0 && (d.awaitsQuorum || d.isBehind(d.now))
@@ -190,7 +180,7 @@ func (d *Driver) evaluateStatements() {
 	if d.freshness.isConfirmed && d.freshness.votingTime > horizon {
 		d.halt.observeVotingQuorum(d.now, d.freshness.votingTime)
 	}
-	if d.key.markHeight <= d.state.Height+1 {
+	if d.getMarkHeight() <= d.state.Height+1 {
 		d.freshness.confirmState(d.state, d.statements)
 	}
 	if d.deferredCommit != nil && d.MayCommit(d.now, d.state) {
@@ -221,10 +211,10 @@ func (d *Driver) scheduleTick() {
 }
 
 // MayCommit reports whether the block after state may commit now. It may also if that is no new
-// commit, as the key's record or the statements prove. state may be ahead of the last StartHeight.
+// commit, as a key's record or the statements prove. state may be ahead of the last StartHeight.
 func (d *Driver) MayCommit(now time.Duration, state *chain.State) bool {
 	height := state.Height + 1
-	return d.gate.isOpen(now, d.halt.interval) || d.key.markHeight > height ||
+	return d.gate.isOpen(now, d.halt.interval) || d.getMarkHeight() > height ||
 		d.statements.provesCommit(state.Validators, height) || d.hasQuorumWithStoppedNodes(now, state)
 }
 
@@ -306,6 +296,11 @@ func (d *Driver) GetStatus(now time.Duration) Status {
 
 // GetConsensusStatus returns the state of the machine.
 func (d *Driver) GetConsensusStatus() consensus.Status { return d.machine.Status() }
+
+// GetKeyStatus returns the machine's state for one key.
+func (d *Driver) GetKeyStatus(key chain.PublicKey) consensus.KeyStatus {
+	return d.machine.GetKeyStatus(key)
+}
 
 // ListRespondents returns the members of validators whose nodes have answered lately or since pollTime, and those of
 // them that stated a ready signer.

@@ -14,17 +14,17 @@ import (
 
 const firstHeight = 10
 
-var readySigner = Condition{IsSignerReady: true, IsSignerConnected: true}
+var readySigner = SignerCondition{IsReady: true, IsConnected: true}
 
 // testNode runs a driver among five equal validators, and records its effects.
 type testNode struct {
 	*chaintest.Chain
-	driver       *Driver
-	now          time.Duration
-	commitHeight int64
-	hasDemand    bool
-	ownStatement Statement
-	signCount    int
+	driver        *Driver
+	now           time.Duration
+	commitHeight  int64
+	hasDemand     bool
+	ownStatements []Statement
+	signCount     int
 }
 
 func startTestNode(edits ...func(*chaintest.Chain, *Config)) *testNode {
@@ -39,7 +39,7 @@ func startTestNode(edits ...func(*chaintest.Chain, *Config)) *testNode {
 }
 
 func useFirstKey(testChain *chaintest.Chain, config *Config) {
-	config.Consensus.PublicKey = new(testChain.State.Validators.At(0).PublicKey)
+	config.Consensus.Keys = []chain.PublicKey{testChain.State.Validators.At(0).PublicKey}
 }
 
 func (n *testNode) handleEvent(event Event) {
@@ -49,19 +49,35 @@ func (n *testNode) handleEvent(event Event) {
 			n.commitHeight = effect.Commit.Height
 		case SetStatementDemand:
 			n.hasDemand = effect.IsActive
-		case SetOwnStatement:
-			n.ownStatement = effect.Statement
+		case SetOwnStatements:
+			n.ownStatements = effect.Statements
 		case consensus.Sign:
 			n.signCount++
 		}
 	}
 }
 
+func (n *testNode) getKey(index int) chain.PublicKey { return n.State.Validators.At(index).PublicKey }
+
+// newCondition gives signer to the first key.
+func (n *testNode) newCondition(signer SignerCondition) Condition {
+	return Condition{Signers: map[chain.PublicKey]SignerCondition{n.getKey(0): signer}}
+}
+
+func (n *testNode) receiveRecord(record protocol.Record) {
+	n.handleEvent(consensus.SignerRecords{Records: []consensus.KeyRecord{{Key: n.getKey(0), Record: record}}})
+}
+
+func (n *testNode) receiveSignature(signed chain.SignedMessage) {
+	result := protocol.SignResult{Outcome: protocol.OutcomeSigned, Signed: signed}
+	n.handleEvent(consensus.SignResults{Results: []consensus.KeyResult{{Key: n.getKey(0), SignResult: result}}})
+}
+
 func (n *testNode) startHeightAfter(height int64) {
 	n.State = new(*n.State)
 	n.State.Height = height
 	n.State.LastBlockID.Time = height * int64(time.Second)
-	n.handleEvent(StartHeight{State: n.State, Condition: readySigner})
+	n.handleEvent(StartHeight{State: n.State, Condition: n.newCondition(readySigner)})
 }
 
 func (n *testNode) receivePrecommits() {
@@ -90,7 +106,7 @@ func newStatementAt(height int64) Statement {
 func (n *testNode) advanceTime(duration time.Duration) {
 	for endTime := n.now + duration; n.now < endTime; {
 		n.now = min(endTime, n.now+500*time.Millisecond)
-		n.handleEvent(Tick{Condition: readySigner})
+		n.handleEvent(Tick{Condition: n.newCondition(readySigner)})
 	}
 }
 
@@ -100,8 +116,8 @@ func (n *testNode) getStatus() Status {
 	return status
 }
 
-func startConfirmedNode() *testNode {
-	n := startTestNode()
+func startConfirmedNode(edits ...func(*chaintest.Chain, *Config)) *testNode {
+	n := startTestNode(edits...)
 	n.driver.startTime -= maxRecordAge
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))
 	return n
@@ -235,17 +251,17 @@ func TestHaltDiffersFromIsolationAndFromLag(t *testing.T) {
 
 func TestOwnBoundComesFromTheSigner(t *testing.T) {
 	n := startTestNode(useFirstKey)
-	require.Equal(t, UnknownBound, n.ownStatement.PrecommitBound)
+	require.Equal(t, UnknownBound, n.ownStatements[0].PrecommitBound)
 	var record protocol.Record
-	n.handleEvent(consensus.SignerRecord{Record: record})
+	n.receiveRecord(record)
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))
 	n.startHeightAfter(firstHeight + 1)
-	require.EqualValues(t, firstHeight+2, n.ownStatement.PrecommitBound)
+	require.EqualValues(t, firstHeight+2, n.ownStatements[0].PrecommitBound)
 	n.advanceTime(5 * time.Second)
-	require.EqualValues(t, firstHeight+1, n.ownStatement.PrecommitBound)
+	require.EqualValues(t, firstHeight+1, n.ownStatements[0].PrecommitBound)
 	record.HighWaterMark.Height = 40
-	n.handleEvent(consensus.SignerRecord{Record: record})
-	require.EqualValues(t, 40, n.ownStatement.PrecommitBound)
+	n.receiveRecord(record)
+	require.EqualValues(t, 40, n.ownStatements[0].PrecommitBound)
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))
 	require.True(t, n.getStatus().IsUnconfirmed)
 }
@@ -253,7 +269,7 @@ func TestOwnBoundComesFromTheSigner(t *testing.T) {
 func TestNothingIsSignedOrCommittedAboveHaltHeight(t *testing.T) {
 	for haltHeight, isStopped := range map[int64]bool{firstHeight: true, firstHeight + 1: false} {
 		n := startTestNode(useFirstKey, func(_ *chaintest.Chain, config *Config) { config.HaltHeight = haltHeight })
-		n.handleEvent(consensus.SignerRecord{})
+		n.receiveRecord(protocol.Record{})
 		n.advanceTime(time.Minute)
 		n.handleEvent(consensus.Timer{})
 		n.receiveStatements(4, 0, newStatementAt(firstHeight))
@@ -311,16 +327,16 @@ func TestOwnPauseDoesNotCountAsLinkDelay(t *testing.T) {
 
 func TestSlowChainNeedsStatementsOnlyWhileItOmitsOwnPrecommits(t *testing.T) {
 	for _, isRecorded := range []bool{true, false} {
-		n := startConfirmedNode()
+		n := startConfirmedNode(useFirstKey)
 		var recorded *chain.VoteGroup
 		for range 20 {
 			position := chain.Position{Height: n.State.Height + 1, Step: chain.StepPrecommit}
 			own := n.Sign(n.State.Validators, 0, chain.Message{Position: position})
-			n.handleEvent(consensus.SignResult{Result: protocol.SignResult{Outcome: protocol.OutcomeSigned, Signed: own}})
+			n.receiveSignature(own)
 			n.State = new(*n.State)
 			n.State.Height++
 			n.State.LastBlockID.Time += int64(1400 * time.Millisecond)
-			n.handleEvent(StartHeight{State: n.State, RecordedCommit: recorded, Condition: readySigner})
+			n.handleEvent(StartHeight{State: n.State, RecordedCommit: recorded, Condition: n.newCondition(readySigner)})
 			recorded = n.SignGroup(n.State.Validators, own.Message, 1, 2, 3, 4)
 			if isRecorded {
 				recorded.Add(0, own.Signature)

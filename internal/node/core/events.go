@@ -25,20 +25,26 @@ type Tick struct{ Condition Condition }
 type Condition struct {
 	// IsCatchingUp is set while the node holds proof of a commit that it has not applied.
 	IsCatchingUp bool
-	// IsSignerReady is set while the signer can sign, and IsSignerConnected while a majority is connected.
-	IsSignerReady, IsSignerConnected bool
-	// IsSignerUnresponsive is set while heartbeats are overdue on connections that have not timed out yet.
-	IsSignerUnresponsive bool
-	// SignerAnswerAge is the time within which a majority of the signer has answered a heartbeat.
-	SignerAnswerAge time.Duration
-	// IsSignerRestored is set while the signer's record may lack signatures, because its log was lost or copied.
-	IsSignerRestored bool
-	// RecordAge is the time since the start of the latest read that a majority of the signer has answered. Record, if
-	// not nil, is the result, whose consensus.SignerRecord may still be on its way.
-	RecordAge time.Duration
-	Record    *protocol.Record
 	// OverloadDelay is zero unless messages wait in queues.
 	OverloadDelay time.Duration
+	// Signers has an entry per key. A key without one counts as disconnected.
+	Signers map[chain.PublicKey]SignerCondition
+}
+
+// SignerCondition is the state of one key's signer.
+type SignerCondition struct {
+	// IsReady is set while the signer can sign, and IsConnected while a majority is connected.
+	IsReady, IsConnected bool
+	// IsUnresponsive is set while heartbeats are overdue on connections that have not timed out yet.
+	IsUnresponsive bool
+	// AnswerAge is the time within which a majority of the signer has answered a heartbeat.
+	AnswerAge time.Duration
+	// IsRestored is set while the signer's record may lack signatures, because its log was lost or copied.
+	IsRestored bool
+	// RecordAge is the time since the start of the latest read that a majority of the signer has answered. Record, if
+	// not nil, is the result, whose consensus.SignerRecords may still be on its way.
+	RecordAge time.Duration
+	Record    *protocol.Record
 }
 
 // Statements carries verified statements, in any order.
@@ -58,8 +64,9 @@ type ReportDeferredCommit struct{ Commit *chain.VoteGroup }
 // ReportHalt reports a change of Status.IsHalted.
 type ReportHalt struct{ IsHalted bool }
 
-// SetOwnStatement replaces what the node signs when a peer requests its statement.
-type SetOwnStatement struct{ Statement Statement }
+// SetOwnStatements replaces what the node signs when a peer requests its statements. It has one for each key, whether
+// or not that is a validator.
+type SetOwnStatements struct{ Statements []Statement }
 
 // SetStatementDemand starts or stops requests for every validator's statement, about once a second.
 type SetStatementDemand struct{ IsActive bool }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -61,7 +60,7 @@ func TestOnlyOwnPrecommitFromAfterStartConfirmsNode(t *testing.T) {
 	n := startTestNode(useFirstKey)
 	var record protocol.Record
 	record.HighWaterMark.Height = markHeight
-	n.handleEvent(consensus.SignerRecord{Record: record})
+	n.receiveRecord(record)
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))
 	for height := int64(firstHeight + 1); height <= markHeight+1; height++ {
 		require.True(t, n.getStatus().IsUnconfirmed)
@@ -69,11 +68,11 @@ func TestOnlyOwnPrecommitFromAfterStartConfirmsNode(t *testing.T) {
 			Position: chain.Position{Height: height, Step: chain.StepPrecommit}, Block: chaintest.NewBlockID("x"),
 		}
 		own := n.Sign(n.State.Validators, 0, precommit)
-		n.handleEvent(consensus.SignResult{Result: protocol.SignResult{Outcome: protocol.OutcomeSigned, Signed: own}})
+		n.receiveSignature(own)
 		n.State = new(*n.State)
 		n.State.Height = height + 1
 		recorded := n.SignGroup(n.State.Validators, precommit)
-		n.handleEvent(StartHeight{State: n.State, RecordedCommit: recorded, Condition: readySigner})
+		n.handleEvent(StartHeight{State: n.State, RecordedCommit: recorded, Condition: n.newCondition(readySigner)})
 	}
 	require.False(t, n.getStatus().IsUnconfirmed)
 }
@@ -81,11 +80,11 @@ func TestOnlyOwnPrecommitFromAfterStartConfirmsNode(t *testing.T) {
 func TestUnknownLockAboveHaltHeightCountsAfterRestore(t *testing.T) {
 	n, condition := startTestNode(useFirstKey, useHaltHeight), readySigner
 	n.advanceTime(time.Minute)
-	condition.IsSignerRestored = true
+	condition.IsRestored = true
 	condition.Record = &protocol.Record{}
 	condition.Record.FencedRounds = protocol.FencedRounds{Height: firstHeight + 1, Round: 1, LockUnknown: true}
-	n.handleEvent(Tick{Condition: condition})
-	require.EqualValues(t, firstHeight+1, n.ownStatement.PrecommitBound)
+	n.handleEvent(Tick{Condition: n.newCondition(condition)})
+	require.EqualValues(t, firstHeight+1, n.ownStatements[0].PrecommitBound)
 }
 
 // The statements that prove the second missed block arrive before or after the first is applied.

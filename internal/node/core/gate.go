@@ -2,7 +2,6 @@ package core
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -27,13 +26,6 @@ type CommitGate struct {
 	surplus time.Duration
 	// pathDelay is the time that the statements of that quorum take to arrive.
 	pathDelay time.Duration
-	// ownPrecommits holds, by the parity of their height, those that the node received while the gate was open.
-	ownPrecommits [2]datedSignature
-}
-
-type datedSignature struct {
-	signature chain.Signature
-	time      time.Duration
 }
 
 // delayEstimate measures how old one validator's statements are on arrival. Over a slow link all of them are old. A
@@ -82,25 +74,11 @@ func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interva
 	}
 }
 
-func (g *CommitGate) observeOwnVote(now time.Duration, vote chain.SignedMessage, interval time.Duration) {
-	if vote.Step == chain.StepPrecommit && g.isOpen(now, interval) {
-		g.ownPrecommits[vote.Height%2] = datedSignature{vote.Signature, now}
-	}
-}
-
-// observeRecordedCommit keeps a slow chain free of statements, which would slow it further. The node's own precommit
-// serves as a nonce: a quorum has signed the block that records it, a whole height later. It reports whether
-// recorded has that precommit.
-func (g *CommitGate) observeRecordedCommit(now time.Duration, recorded *chain.VoteGroup, interval time.Duration) bool {
-	if recorded == nil {
-		return false
-	}
-	own := g.ownPrecommits[recorded.Height%2]
-	isRecorded := own.time != 0 && slices.Contains(recorded.Signatures, own.signature)
-	if isRecorded {
-		g.quorumTime = max(g.quorumTime, min(now, own.time+interval*3/2))
-	}
-	return isRecorded
+// observeRecordedPrecommit keeps a slow chain free of statements, which would slow it further. The node's own
+// precommit, which it received at receiveTime, serves as a nonce: a quorum has signed the block that records it, a
+// whole height later.
+func (g *CommitGate) observeRecordedPrecommit(now, receiveTime, interval time.Duration) {
+	g.quorumTime = max(g.quorumTime, min(now, receiveTime+interval*3/2))
 }
 
 // observeStatements also accepts a quorum of the next validator set, which is all that the chain needs

@@ -1,10 +1,10 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 const (
@@ -16,45 +16,6 @@ const (
 	inferenceMargin = time.Second
 )
 
-// keyRecord merges the records that the signer has returned with this node's own precommit requests.
-type keyRecord struct {
-	isKnown bool
-	// markHeight is that of the high-water mark. The key had precommitted no block above precommitHeight at readTime.
-	markHeight, precommitHeight int64
-	readTime                    time.Duration
-	// unknownLockHeight is the highest at which an earlier signer process may have precommitted without a record.
-	unknownLockHeight int64
-}
-
-func (k *keyRecord) mergeRecord(record protocol.Record) {
-	history := record.ProtectionState
-	k.isKnown = true
-	k.markHeight = max(k.markHeight, history.HighWaterMark.Height)
-	k.precommitHeight = max(k.precommitHeight, history.Lock.Height)
-	if history.FencedRounds.LockUnknown {
-		k.unknownLockHeight = max(k.unknownLockHeight, history.FencedRounds.Height)
-	}
-	// The signer pushes the votes of the key's other node between reads.
-	for _, issued := range record.Issued {
-		k.observeVote(issued.Message)
-	}
-}
-
-func (k *keyRecord) observeVote(vote chain.Message) {
-	if vote.Step == chain.StepPrecommit && !vote.Block.IsNil() {
-		k.precommitHeight = max(k.precommitHeight, vote.Height)
-	}
-}
-
-func (d *Driver) setCondition(condition Condition) {
-	d.condition = condition
-	d.signerAnswerTime = d.now - condition.SignerAnswerAge
-	d.key.readTime = d.now - condition.RecordAge
-	if condition.Record != nil {
-		d.key.mergeRecord(*condition.Record)
-	}
-}
-
 func (d *Driver) getInferenceExpiry() time.Duration {
 	if !d.halt.hasCommitted || d.awaitsQuorum {
 		return never
@@ -62,54 +23,70 @@ func (d *Driver) getInferenceExpiry() time.Duration {
 	return d.halt.commitTime + d.halt.interval + inferenceMargin
 }
 
-// NeedsRecord reports whether the caller should start a read of the signer. A chain at full pace needs none.
-func (d *Driver) NeedsRecord(now time.Duration, condition Condition) bool {
+// ListKeysToRead returns the keys for which the caller should start a read of the signer. A chain at full pace needs
+// none.
+func (d *Driver) ListKeysToRead(now time.Duration, condition Condition) (keys []chain.PublicKey) {
+	if now <= d.getInferenceExpiry()-tickInterval {
+		return nil
+	}
 	refreshAge := min(now-d.halt.commitTime, recordRefreshAge+2*condition.OverloadDelay)
-	return condition.IsSignerReady && now > d.getInferenceExpiry()-tickInterval && condition.RecordAge > refreshAge
+	for _, key := range d.keys {
+		if signer := condition.Signers[key.publicKey]; signer.IsReady && signer.RecordAge > refreshAge {
+			keys = append(keys, key.publicKey)
+		}
+	}
+	return keys
 }
 
-func (d *Driver) updateOwnStatement() {
-	if d.ownStatement.Validator == (chain.Address{}) {
-		return
+func (d *Driver) updateOwnStatements() {
+	statements := make([]Statement, len(d.keys))
+	for index, key := range d.keys {
+		statements[index] = d.newOwnStatement(key)
 	}
+	if !slices.Equal(statements, d.ownStatements) {
+		d.ownStatements = statements
+		d.emitEffect(SetOwnStatements{Statements: statements})
+	}
+	for index, statement := range statements {
+		canVote := statement.CanVote
+		statement.SignedAfter, statement.CanVote = d.now, false
+		d.statements.addStatement(d.now, d.startTime, d.resumeTime, statement)
+		if canVote {
+			d.statements.raiseVotingTime(statement.Validator, min(d.now, d.keys[index].answerTime+d.condition.OverloadDelay))
+		}
+	}
+}
+
+func (d *Driver) newOwnStatement(key *ownKey) Statement {
 	// A fenced key is absent from a live chain, but takes part in the halt proofs of a stalled one.
-	canSign := d.condition.IsSignerReady || d.condition.IsSignerConnected && !d.halt.isLive(d.now)
+	canSign := key.signer.IsReady || key.signer.IsConnected && !d.halt.isLive(d.now)
 	statement := Statement{
-		Validator: d.ownStatement.Validator, Height: d.state.Height, PrecommitBound: UnknownBound,
-		CanVote: canSign && !d.condition.IsSignerUnresponsive && !d.condition.IsCatchingUp && !d.isAtHaltHeight(),
+		Validator: key.address, Height: d.state.Height, PrecommitBound: UnknownBound,
+		CanVote: canSign && !key.signer.IsUnresponsive && !d.condition.IsCatchingUp && !d.isAtHaltHeight(),
 	}
 	expiry := d.getInferenceExpiry()
-	if d.key.readTime >= d.halt.commitTime {
-		expiry = max(expiry, d.key.readTime+maxRecordAge)
+	if key.readTime >= d.halt.commitTime {
+		expiry = max(expiry, key.readTime+maxRecordAge)
 	}
-	if d.condition.IsSignerReady && d.key.isKnown && d.now <= expiry {
-		statement.PrecommitBound = d.computePrecommitBound()
+	if key.signer.IsReady && key.isKnown && d.now <= expiry {
+		statement.PrecommitBound = d.computePrecommitBound(key)
 		statement.BoundExpiry = expiry
 	}
-	if statement != d.ownStatement {
-		d.ownStatement = statement
-		d.emitEffect(SetOwnStatement{Statement: statement})
-	}
-	statement.SignedAfter = d.now
-	statement.CanVote = false
-	d.statements.addStatement(d.now, d.startTime, d.resumeTime, statement)
-	if d.ownStatement.CanVote {
-		d.statements.raiseVotingTime(statement.Validator, min(d.now, d.signerAnswerTime+d.condition.OverloadDelay))
-	}
+	return statement
 }
 
 // computePrecommitBound relies on the signer, since the node's own disk may be old. While the chain's pace stands in
 // for a read, the key's other node may have precommitted at the current height.
-func (d *Driver) computePrecommitBound() int64 {
-	height, precommitHeight := d.state.Height, d.key.precommitHeight
+func (d *Driver) computePrecommitBound(key *ownKey) int64 {
+	height, precommitHeight := d.state.Height, key.precommitHeight
 	// A node at its halt height requests no vote above it, and runs none of the rounds that would resolve that lock.
 	// Unless the signer was restored, its mark shows whether another node has voted there.
-	hasStopped := d.isAtHaltHeight() && d.key.markHeight <= height && !d.condition.IsSignerRestored
-	if !hasStopped || d.key.unknownLockHeight > height+1 {
-		precommitHeight = max(precommitHeight, d.key.unknownLockHeight)
+	hasStopped := d.isAtHaltHeight() && key.markHeight <= height && !key.signer.IsRestored
+	if !hasStopped || key.unknownLockHeight > height+1 {
+		precommitHeight = max(precommitHeight, key.unknownLockHeight)
 	}
-	if d.now > d.getInferenceExpiry() && !d.isBehind(d.now) && d.key.markHeight <= height+1 {
+	if d.now > d.getInferenceExpiry() && !d.isBehind(d.now) && key.markHeight <= height+1 {
 		return max(height, precommitHeight)
 	}
-	return max(height+1, d.key.markHeight, precommitHeight)
+	return max(height+1, key.markHeight, precommitHeight)
 }

@@ -10,14 +10,14 @@ import (
 func TestKeyWithUnresponsiveSignerDoesNotOpenGate(t *testing.T) {
 	n := startTestNode(useFirstKey)
 	condition := readySigner
-	condition.IsSignerUnresponsive = true
-	n.handleEvent(Tick{Condition: condition})
+	condition.IsUnresponsive = true
+	n.handleEvent(Tick{Condition: n.newCondition(condition)})
 	n.now += 3 * time.Second
 	n.receiveStatements(3, 0, newStatementAt(firstHeight))
 	n.receivePrecommits()
 	require.Zero(t, n.commitHeight)
-	require.False(t, n.ownStatement.CanVote)
-	n.handleEvent(Tick{Condition: readySigner})
+	require.False(t, n.ownStatements[0].CanVote)
+	n.handleEvent(Tick{Condition: n.newCondition(readySigner)})
 	require.EqualValues(t, firstHeight+1, n.commitHeight)
 }
 
@@ -26,12 +26,12 @@ func TestOwnKeyOpensGateOnlyFromSignersLastAnswer(t *testing.T) {
 	for range 6 {
 		n.now += tickInterval
 		condition := readySigner
-		condition.SignerAnswerAge = n.now - n.driver.startTime
-		n.handleEvent(Tick{Condition: condition})
+		condition.AnswerAge = n.now - n.driver.startTime
+		n.handleEvent(Tick{Condition: n.newCondition(condition)})
 	}
 	n.receiveStatements(3, 0, newStatementAt(firstHeight))
 	n.receivePrecommits()
 	require.Zero(t, n.commitHeight)
-	n.handleEvent(Tick{Condition: readySigner})
+	n.handleEvent(Tick{Condition: n.newCondition(readySigner)})
 	require.EqualValues(t, firstHeight+1, n.commitHeight)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -28,14 +27,14 @@ func TestNodesWithoutCurrentRecordConfirmNoHalt(t *testing.T) {
 
 func TestOwnBoundNeedsRecentReadOfMajority(t *testing.T) {
 	n, condition := startTestNode(useFirstKey), readySigner
-	n.handleEvent(consensus.SignerRecord{})
+	n.receiveRecord(protocol.Record{})
 	n.advanceTime(time.Minute)
-	require.False(t, n.driver.NeedsRecord(n.now, condition))
-	require.Equal(t, n.now+maxRecordAge, n.ownStatement.BoundExpiry)
+	require.Empty(t, n.driver.ListKeysToRead(n.now, n.newCondition(condition)))
+	require.Equal(t, n.now+maxRecordAge, n.ownStatements[0].BoundExpiry)
 	condition.RecordAge = maxRecordAge + 1
-	n.handleEvent(Tick{Condition: condition})
-	require.Equal(t, UnknownBound, n.ownStatement.PrecommitBound)
-	require.True(t, n.driver.NeedsRecord(n.now, condition))
+	n.handleEvent(Tick{Condition: n.newCondition(condition)})
+	require.Equal(t, UnknownBound, n.ownStatements[0].PrecommitBound)
+	require.Len(t, n.driver.ListKeysToRead(n.now, n.newCondition(condition)), 1)
 }
 
 func TestOwnBoundCoversPrecommitOfOtherNode(t *testing.T) {
@@ -44,8 +43,8 @@ func TestOwnBoundCoversPrecommitOfOtherNode(t *testing.T) {
 		Position: chain.Position{Height: firstHeight + 1, Step: chain.StepPrecommit}, Block: chaintest.NewBlockID("x"),
 	})
 	n.advanceTime(time.Minute)
-	n.handleEvent(consensus.SignerRecord{Record: protocol.Record{Issued: []chain.SignedMessage{precommit}}})
-	require.EqualValues(t, firstHeight+1, n.ownStatement.PrecommitBound)
+	n.receiveRecord(protocol.Record{Issued: []chain.SignedMessage{precommit}})
+	require.EqualValues(t, firstHeight+1, n.ownStatements[0].PrecommitBound)
 }
 
 func TestRestartInHaltNeedsQuorumOfBoundsReadAfterIt(t *testing.T) {
@@ -68,7 +67,7 @@ func TestRestartInHaltToleratesLiar(t *testing.T) {
 func useHaltHeight(_ *chaintest.Chain, config *Config) { config.HaltHeight = firstHeight }
 
 func TestNodeAtHaltHeightCannotVoteButLetsOthersCommitIt(t *testing.T) {
-	require.False(t, startTestNode(useFirstKey, useHaltHeight).ownStatement.CanVote)
+	require.False(t, startTestNode(useFirstKey, useHaltHeight).ownStatements[0].CanVote)
 	n := startTestNode()
 	n.receivePrecommits()
 	n.receiveStatements(3, 0, newStatementAt(firstHeight))
@@ -85,8 +84,8 @@ func TestUnknownLockAboveHaltHeightCountsOnlyAfterVoteThere(t *testing.T) {
 		var record protocol.Record
 		record.HighWaterMark.Height = markHeight
 		record.FencedRounds = protocol.FencedRounds{Height: firstHeight + 1, Round: 1, LockUnknown: true}
-		n.handleEvent(consensus.SignerRecord{Record: record})
-		require.Equal(t, markHeight, n.ownStatement.PrecommitBound)
+		n.receiveRecord(record)
+		require.Equal(t, markHeight, n.ownStatements[0].PrecommitBound)
 	}
 }
 
@@ -113,7 +112,7 @@ func TestBurstOfBlocksDoesNotExtendGate(t *testing.T) {
 		n.State = new(*n.State)
 		n.State.Height++
 		n.State.LastBlockID.Time = burstTime + index*int64(20*time.Millisecond)
-		n.handleEvent(StartHeight{State: n.State, Condition: readySigner})
+		n.handleEvent(StartHeight{State: n.State, Condition: n.newCondition(readySigner)})
 	}
 	require.False(t, n.driver.MayCommit(n.now, n.State))
 }

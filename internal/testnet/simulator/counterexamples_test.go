@@ -185,8 +185,8 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 				return false
 			}
 			world.waitUntil(t, "a lock in round 1", hasSigned(second, height, 1, chain.StepPrecommit))
-			require.Zero(t, first.nodes[0].driver.GetConsensusStatus().LockedRound)
-			require.EqualValues(t, 1, second.nodes[0].driver.GetConsensusStatus().LockedRound)
+			require.Zero(t, first.nodes[0].driver.GetKeyStatus(first.publicKey).LockedRound)
+			require.EqualValues(t, 1, second.nodes[0].driver.GetKeyStatus(second.publicKey).LockedRound)
 			losePower(world, lost)
 		})
 	})

@@ -153,8 +153,8 @@ func (w *world) observeSignResult(node *nodeProcess, result protocol.SignResult)
 
 func (w *world) observeRecord(node *nodeProcess, record *protocol.Record) {
 	w.tracef(node.name, "reads back %v with %d votes", record.ProtectionState, len(record.Issued))
-	if status := node.driver.GetConsensusStatus(); record.Lock.Height == status.Height &&
-		record.Lock.Round > status.LockedRound {
+	if record.Lock.Height == node.driver.GetConsensusStatus().Height &&
+		record.Lock.Round > node.driver.GetKeyStatus(node.validator.publicKey).LockedRound {
 		w.count(counterLocksAdopted)
 	}
 }

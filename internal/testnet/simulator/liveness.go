@@ -123,7 +123,7 @@ func (w *world) describe() string {
 		case *nodeProcess:
 			status := process.driver.GetConsensusStatus()
 			fmt.Fprintf(&text, "  %s: %d/%d/%v, locked round %d\n", process.name, status.Height, status.Round,
-				status.Step, status.LockedRound)
+				status.Step, process.driver.GetKeyStatus(process.validator.publicKey).LockedRound)
 		case *replicaProcess:
 			for _, validator := range process.cluster.validators {
 				status := process.getKeyStatus(validator)

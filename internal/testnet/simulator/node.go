@@ -42,7 +42,7 @@ type nodeProcess struct {
 // nodeMemory is lost when the node stops.
 type nodeMemory struct {
 	driver                     *core.Driver
-	ownStatement               core.Statement
+	ownStatements              []core.Statement
 	tickTimer, statementTimer  *timer
 	session                    *session.Session
 	startedAt                  time.Duration
@@ -72,7 +72,7 @@ func (n *nodeProcess) start() {
 	}
 	world := n.world
 	world.markStarted(&n.host)
-	config := consensus.Config{PublicKey: &n.validator.publicKey, Timeouts: consensus.DefaultTimeouts()}
+	config := consensus.Config{Keys: []chain.PublicKey{n.validator.publicKey}, Timeouts: consensus.DefaultTimeouts()}
 	if n.isStandby {
 		config.Role = consensus.RoleStandby
 	}
@@ -180,13 +180,9 @@ func (n *nodeProcess) runEffect(effect core.Effect) {
 	case consensus.ScheduleTimer:
 		world.setTimer(&n.host, n.machineTimer, n.startedAt+effect.At, n.handleMachineTimer)
 	case consensus.Sign:
-		if world.trace != nil {
-			world.tracef(n.name, "requests %v", effect.Request.Message)
+		for _, request := range effect.Requests {
+			n.requestSignature(request)
 		}
-		if polka := effect.Request.Polka; polka != nil && polka.Step == chain.StepPrecommit {
-			world.count(counterLatePrecommits)
-		}
-		n.session.Sign(n.getUptime(), effect.Request)
 	case consensus.PublishVotes:
 		n.publishVotes(effect.Group)
 	case consensus.PublishProposal:
@@ -197,8 +193,8 @@ func (n *nodeProcess) runEffect(effect core.Effect) {
 		n.fetchBlock(effect.Block)
 	case core.ScheduleTick:
 		world.setTimer(&n.host, n.tickTimer, n.startedAt+effect.At, n.handleTick)
-	case core.SetOwnStatement:
-		n.ownStatement = effect.Statement
+	case core.SetOwnStatements:
+		n.ownStatements = effect.Statements
 	case core.SetStatementDemand:
 		n.setStatementDemand(effect.IsActive)
 	case core.ReportDeferredCommit:
@@ -210,6 +206,17 @@ func (n *nodeProcess) runEffect(effect core.Effect) {
 		n.decision = effect.Commit
 		n.applyDecision()
 	}
+}
+
+func (n *nodeProcess) requestSignature(request consensus.KeyRequest) {
+	world := n.world
+	if world.trace != nil {
+		world.tracef(n.name, "requests %v", request.Message)
+	}
+	if polka := request.Polka; polka != nil && polka.Step == chain.StepPrecommit {
+		world.count(counterLatePrecommits)
+	}
+	n.session.Sign(n.getUptime(), request.SignRequest)
 }
 
 func (n *nodeProcess) handleMachineTimer() {
@@ -233,11 +240,15 @@ func (n *nodeProcess) handleSessionOutput(output session.Output) {
 	}
 	for _, result := range output.Results {
 		world.observeSignResult(n, result)
-		n.enqueueEvent(consensus.SignResult{Result: result})
+		n.enqueueEvent(consensus.SignResults{
+			Results: []consensus.KeyResult{{Key: n.validator.publicKey, SignResult: result}},
+		})
 	}
 	if record := output.Record; record != nil {
 		world.observeRecord(n, record)
-		n.enqueueEvent(consensus.SignerRecord{Record: *record})
+		n.enqueueEvent(consensus.SignerRecords{
+			Records: []consensus.KeyRecord{{Key: n.validator.publicKey, Record: *record}},
+		})
 	}
 	for _, claim := range output.Claims {
 		n.publishClaim(claim)

@@ -21,7 +21,7 @@ func (n *nodeProcess) pollStatements() {
 	var statements []core.Statement
 	for _, peer := range w.nodes {
 		if peer != n && w.canExchange(&n.host, &peer.host) && !w.drawPercent(w.lossPercent) {
-			statements = append(statements, peer.ownStatement)
+			statements = append(statements, peer.ownStatements...)
 		}
 	}
 	for _, adversary := range w.adversaries {
@@ -51,9 +51,9 @@ func (n *nodeProcess) setStatementDemand(isActive bool) {
 }
 
 func (n *nodeProcess) getCondition() core.Condition {
-	status := n.session.GetStatus()
+	signer := core.SignerCondition{IsReady: n.session.GetStatus().Ready, IsConnected: len(n.connections) > 0}
 	return core.Condition{
-		IsCatchingUp: !n.view.CaughtUp, IsSignerReady: status.Ready, IsSignerConnected: len(n.connections) > 0,
+		IsCatchingUp: !n.view.CaughtUp, Signers: map[chain.PublicKey]core.SignerCondition{n.validator.publicKey: signer},
 	}
 }
 
