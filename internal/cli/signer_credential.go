@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
@@ -27,20 +29,25 @@ func newSignerCredentialCommand() *cobra.Command {
 }
 
 func newCredentialIssueCommand() *cobra.Command {
-	var key, nodeHome string
+	var keys []string
+	var nodeHome string
+	var hasAllKeys, isAdding bool
 	command := &cobra.Command{
-		Use:   "issue NODE[=KEY]...",
-		Short: "Let Haltsafe nodes use one key each",
+		Use:   "issue NODE[=KEY,...]...",
+		Short: "Let Haltsafe nodes use a set of keys each",
 		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy " +
 			"the\n" +
 			"file to the same path in the node's home. A running node loads it within a second, unless it started with no " +
 			"credential.\n" +
-			"The command needs the key passphrase: the key endorses the node, which ranks it as a relay.\n" +
+			"The file replaces the node's earlier one for this cluster, so it lists all keys that the node is to use.\n" +
+			"The command needs the key passphrase: each key endorses the node, which ranks it among its peers.\n" +
 			"The cluster must be running, or all of its homes must still lie, stopped, beside the admin home.\n" +
 			"In NODE_HOME, " + namePlaceholder + " stands for each NODE.",
 		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home " +
 			"nodes/primary-1\n" +
 			"  haltsafe signer credential issue {primary,standby}-1=validator-1 --home cluster/admin --node-home 'nodes/" +
+			namePlaceholder + "'\n" +
+			"  haltsafe signer credential issue primary standby --all-keys --home cluster/admin --node-home 'nodes/" +
 			namePlaceholder + "'",
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -49,7 +56,14 @@ func newCredentialIssueCommand() *cobra.Command {
 			return fmt.Errorf("--node-home is %q for %d nodes, expected a path with %s", nodeHome, len(arguments),
 				namePlaceholder)
 		}
-		nodes, err := parseNodeSpecs(arguments, key)
+		if hasAllKeys {
+			for _, key := range cluster.GetRegistry().ListKeys() {
+				if !key.Stock {
+					keys = append(keys, key.Name)
+				}
+			}
+		}
+		nodes, err := parseNodeSpecs(cluster, arguments, keys, isAdding)
 		if err != nil {
 			return err
 		}
@@ -57,25 +71,39 @@ func newCredentialIssueCommand() *cobra.Command {
 			return strings.ReplaceAll(nodeHome, namePlaceholder, node)
 		})
 	})
-	command.Flags().StringVar(&key, "key", "", "name of the key, for each NODE without =KEY")
+	command.Flags().StringSliceVar(&keys, "key", nil, "names of the keys, for each NODE without =KEY")
+	command.Flags().BoolVar(&hasAllKeys, "all-keys", false, "like --key with every Haltsafe key that the cluster has now")
+	command.Flags().BoolVar(&isAdding, "add", false, "also keep the keys of each node's latest credential")
+	command.MarkFlagsMutuallyExclusive("key", "all-keys")
 	addRequiredFlag(command, &nodeHome, "node-home", "home directory of the node")
 	return command
 }
 
-func parseNodeSpecs(arguments []string, defaultKey string) ([]admin.NodeSpec, error) {
-	nodes, isListed := make([]admin.NodeSpec, len(arguments)), map[string]bool{}
-	for index, argument := range arguments {
-		name, key, hasKey := strings.Cut(argument, "=")
-		if !hasKey {
-			key = defaultKey
+// parseNodeSpecs gives a node without keys of its own defaultKeys. With isAdding, each also keeps the keys that it has.
+func parseNodeSpecs(cluster *admin.Admin, arguments, defaultKeys []string, isAdding bool) ([]admin.NodeSpec, error) {
+	var nodes []admin.NodeSpec
+	isListed := map[string]bool{}
+	for _, argument := range arguments {
+		name, keyList, hasKeys := strings.Cut(argument, "=")
+		keys := defaultKeys
+		if hasKeys {
+			keys = strings.FieldsFunc(keyList, func(character rune) bool {
+				return character == ',' || unicode.IsSpace(character)
+			})
+		}
+		if isAdding {
+			keys = slices.Concat(cluster.ListNodeKeys(name), keys)
 		}
 		switch {
-		case key == "":
-			return nil, fmt.Errorf("node %q has no key, expected NODE=KEY or --key", name)
+		case len(keys) == 0:
+			return nil, fmt.Errorf("node %q has no key, expected NODE=KEY, --key or --all-keys", name)
 		case isListed[name]:
-			return nil, fmt.Errorf("node %q is listed twice, expected one key for each node", name)
+			return nil, fmt.Errorf("node %q is listed twice, expected NODE=KEY,KEY for several keys", name)
 		}
-		nodes[index], isListed[name] = admin.NodeSpec{Name: name, Key: key}, true
+		isListed[name] = true
+		for _, key := range keys {
+			nodes = append(nodes, admin.NodeSpec{Name: name, Key: key})
+		}
 	}
 	return nodes, nil
 }
@@ -86,29 +114,28 @@ func installNodeCredentials(
 	nodes []admin.NodeSpec,
 	getNodeHome func(node string) string,
 ) error {
-	keysByNode := map[string]string{}
-	for _, node := range nodes {
-		if other, found := keysByNode[node.Name]; found {
-			return fmt.Errorf("node %q has credentials for keys %q and %q: revoke the unused one, or leave out "+
-				"--credentials and run `haltsafe signer credential issue`", node.Name, other, node.Key)
-		}
-		keysByNode[node.Name] = node.Key
-	}
 	credentials, err := cluster.IssueNodeCredentials(command.Context(), nodes)
 	if err != nil {
 		return err
 	}
-	for index, credential := range credentials {
-		nodeHome := getNodeHome(nodes[index].Name)
+	for _, credential := range credentials {
 		certificate, err := credential.ParseCertificate()
-		if err == nil {
-			err = credential.Install(nodeHome)
-		}
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %v.\n", client.CredentialPath(nodeHome, credential.Cluster),
-			certificate.Subject)
+		nodeHome, keys := getNodeHome(certificate.Subject.Name), credential.ListKeys()
+		path := client.CredentialPath(nodeHome, credential.Cluster)
+		replaced, readErr := client.ReadCredential(path)
+		if err := credential.Install(nodeHome); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %v.\n", path, certificate.Subject)
+		isKept := func(key chain.PublicKey) bool { return slices.Contains(keys, key) }
+		if dropped := slices.DeleteFunc(replaced.ListKeys(), isKept); readErr == nil && len(dropped) > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "Node %s stops using %d keys of the replaced file, such as %v. "+
+				"The option --add of `signer credential issue` keeps a node's keys.\n",
+				certificate.Subject.Name, len(dropped), dropped[0])
+		}
 	}
 	return nil
 }

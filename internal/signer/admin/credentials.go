@@ -8,19 +8,16 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
-	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// NodeSpec names a node and the key that it may use.
+// NodeSpec names a node and one key that it may use.
 type NodeSpec struct{ Name, Key string }
 
 func (c *change) addCertificates(
@@ -95,7 +92,8 @@ func (a *Admin) issueCertificates(next *change, subjects ...pki.Subject) ([]*pki
 	return certificates, err
 }
 
-// IssueNodeCredentials returns a credential for each node, which the cluster has registered.
+// IssueNodeCredentials returns a registered credential for each name in nodes, in the order of first appearance. It
+// covers all keys that nodes lists with that name.
 func (a *Admin) IssueNodeCredentials(ctx context.Context, nodes []NodeSpec) ([]client.Credential, error) {
 	var credentials []client.Credential
 	err := a.registerCertificates(ctx, func(current *registry.Registry, next *change) (err error) {
@@ -108,36 +106,68 @@ func (a *Admin) IssueNodeCredentials(ctx context.Context, nodes []NodeSpec) ([]c
 	return credentials, nil
 }
 
-func (a *Admin) addNodeCredentials(
-	contents *registry.Registry, next *change, nodes []NodeSpec,
-) ([]client.Credential, error) {
-	subjects := make([]pki.Subject, len(nodes))
-	keys, privateKeys := make([]registry.Key, len(nodes)), make([][]byte, len(nodes))
-	keyIndex := contents.NewKeyIndex()
-	for index, node := range nodes {
+// nodeKeys is a node with the keys of its credential.
+type nodeKeys struct {
+	name string
+	keys []registry.Key
+}
+
+// groupNodeKeys returns an element for each name in nodes, in the order of first appearance.
+func groupNodeKeys(contents *registry.Registry, nodes []NodeSpec) ([]nodeKeys, error) {
+	var groups []nodeKeys
+	keyIndex, groupIndexes := contents.NewKeyIndex(), map[string]int{}
+	for _, node := range nodes {
 		key, err := keyIndex.FindKey(node.Key)
 		if err != nil {
 			return nil, err
 		}
-		privateKeys[index], err = a.home.GetPrivateKey(key.PublicKey)
-		if err != nil {
-			return nil, fmt.Errorf("read key %q to endorse node %q: %w", key.Name, node.Name, err)
+		if _, found := groupIndexes[node.Name]; !found {
+			groupIndexes[node.Name] = len(groups)
+			groups = append(groups, nodeKeys{name: node.Name})
 		}
-		keys[index] = key
-		subjects[index] = pki.Subject{
-			Role: pki.RoleNode, Name: node.Name, Keys: []chain.PublicKey{key.PublicKey}, ChainID: key.ChainID,
+		switch group := &groups[groupIndexes[node.Name]]; {
+		case slices.ContainsFunc(group.keys, func(other registry.Key) bool { return other.Name == key.Name }):
+		case len(group.keys) == pki.MaxNodeKeyCount:
+			return nil, fmt.Errorf("node %q has more than %d keys, which is the limit", node.Name, pki.MaxNodeKeyCount)
+		case len(group.keys) > 0 && group.keys[0].ChainID != key.ChainID:
+			return nil, fmt.Errorf("node %q has key %q of chain %q and key %q of chain %q, expected one chain",
+				node.Name, group.keys[0].Name, group.keys[0].ChainID, key.Name, key.ChainID)
+		default:
+			group.keys = append(group.keys, key)
+		}
+	}
+	return groups, nil
+}
+
+func (a *Admin) addNodeCredentials(
+	contents *registry.Registry, next *change, nodes []NodeSpec,
+) ([]client.Credential, error) {
+	groups, err := groupNodeKeys(contents, nodes)
+	if err != nil {
+		return nil, err
+	}
+	subjects, privateKeys := make([]pki.Subject, len(groups)), map[chain.PublicKey][]byte{}
+	for index, node := range groups {
+		subjects[index] = pki.Subject{Role: pki.RoleNode, Name: node.name, ChainID: node.keys[0].ChainID}
+		for _, key := range node.keys {
+			subjects[index].Keys = append(subjects[index].Keys, key.PublicKey)
+			if privateKeys[key.PublicKey], err = a.home.GetPrivateKey(key.PublicKey); err != nil {
+				return nil, fmt.Errorf("read key %q to endorse node %q: %w", key.Name, node.name, err)
+			}
 		}
 	}
 	certificates, err := a.issueCertificates(next, subjects...)
 	if err != nil {
 		return nil, err
 	}
-	credentials := make([]client.Credential, len(nodes))
+	credentials := make([]client.Credential, len(groups))
 	for index, certificate := range certificates {
-		credentials[index] = client.NewCredential(contents.Cluster, keys[index], certificate)
-		// Only a stock key can lack a seed, and its nodes are not Haltsafe peers.
-		if keystore.PrivateKey(privateKeys[index]).HasSeed() {
-			credentials[index].Endorse(certificate, privateKeys[index])
+		credentials[index] = client.NewCredential(contents.Cluster, groups[index].keys[0], certificate)
+		for _, publicKey := range certificate.Subject.Keys {
+			// Only a stock key can lack a seed, and its nodes are not Haltsafe peers.
+			if keystore.PrivateKey(privateKeys[publicKey]).HasSeed() {
+				credentials[index].Endorse(certificate, privateKeys[publicKey])
+			}
 		}
 	}
 	return credentials, nil
@@ -184,43 +214,4 @@ func (a *Admin) ListCredentials(status Status) []registry.Credential {
 	return slices.SortedFunc(maps.Values(known.Credentials), func(x, y registry.Credential) int {
 		return cmp.Or(cmp.Compare(x.Role, y.Role), cmp.Compare(x.Name, y.Name), cmp.Compare(x.Serial, y.Serial))
 	})
-}
-
-// ListNodes returns the nodes whose latest unrevoked credential is for one of keys. It lists a node once for each
-// key if the order of its credentials is unknown. An earlier credential for another key may be that of another node
-// with the same name, so it counts while it is connected, and is listed in omitted otherwise.
-func (a *Admin) ListNodes(ctx context.Context, keys []registry.Key) (nodes, omitted []NodeSpec) {
-	contents := a.GetRegistry()
-	names, latest := contents.ListNodeNames(), listLatestNodeNames(contents)
-	listLinks := sync.OnceValue(func() []control.Link {
-		reader := a.newReader()
-		reader.view.Store(contents) // A recovery must not store a removal of its keys.
-		return reader.GetStatus(ctx).listNodeLinks()
-	})
-	for _, key := range keys {
-		for _, name := range names[key.ID()] {
-			isNode := func(link control.Link) bool { return link.Name == name && key.IsUsableBy(link.Subject) }
-			if slices.Contains(latest[key.ID()], name) || slices.ContainsFunc(listLinks(), isNode) {
-				nodes = append(nodes, NodeSpec{name, key.Name})
-			} else {
-				omitted = append(omitted, NodeSpec{name, key.Name})
-			}
-		}
-	}
-	return nodes, omitted
-}
-
-// listLatestNodeNames is ListNodeNames for the latest unrevoked credentials of each name.
-func listLatestNodeNames(contents *registry.Registry) map[protocol.KeyID][]string {
-	latest, sequences := *contents, map[string]uint64{}
-	for _, credential := range latest.Credentials {
-		if !credential.Revoked && credential.Role == pki.RoleNode {
-			sequences[credential.Name] = max(sequences[credential.Name], credential.Sequence)
-		}
-	}
-	latest.Credentials = maps.Clone(latest.Credentials)
-	maps.DeleteFunc(latest.Credentials, func(_ string, credential registry.Credential) bool {
-		return credential.Sequence < sequences[credential.Name]
-	})
-	return latest.ListNodeNames()
 }

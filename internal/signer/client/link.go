@@ -5,16 +5,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
-// link is the node's relation to one replica of one credential file. Client.mutex guards it.
+// link is the node's relation to one replica of one credential file. Multiplexer.mutex guards it.
 type link struct {
 	endpoint int
 	path     string
@@ -38,9 +40,9 @@ type dialer struct {
 }
 
 // replaceLinks makes the links of the file at path match credential.
-func (c *Client) replaceLinks(ctx context.Context, now time.Duration, path string, credential Credential) {
+func (m *Multiplexer) replaceLinks(ctx context.Context, now time.Duration, path string, credential Credential) {
 	existing := map[string]*link{}
-	for _, link := range c.links {
+	for _, link := range m.links {
 		if link.path == path {
 			existing[link.name] = link
 		}
@@ -49,9 +51,9 @@ func (c *Client) replaceLinks(ctx context.Context, now time.Duration, path strin
 		target := existing[replica.Name]
 		delete(existing, replica.Name)
 		if target == nil {
-			target = &link{endpoint: c.nextEndpoint, path: path, name: replica.Name}
-			c.links[target.endpoint] = target
-			c.nextEndpoint++
+			target = &link{endpoint: m.nextEndpoint, path: path, name: replica.Name}
+			m.links[target.endpoint] = target
+			m.nextEndpoint++
 		} else if target.current.connected {
 			target.previous = target.current
 		} else {
@@ -60,15 +62,21 @@ func (c *Client) replaceLinks(ctx context.Context, now time.Duration, path strin
 		dialContext, cancel := context.WithCancel(ctx)
 		next := &dialer{credential: credential, replica: replica, cancel: cancel}
 		target.current = next
-		c.goroutines.Go(func() {
-			transport.Redial(dialContext, func() error { return c.connect(ctx, dialContext, target, next) })
+		m.goroutines.Go(func() {
+			transport.Redial(dialContext, func() error { return m.connect(ctx, dialContext, target, next) })
 		})
 	}
 	for _, removed := range existing {
 		removed.current.cancel()
 		removed.cancelPrevious()
-		c.detachConnection(now, removed)
-		delete(c.links, removed.endpoint)
+		m.detachConnection(now, removed)
+		delete(m.links, removed.endpoint)
+	}
+	m.keyLinks = map[chain.PublicKey][]*link{}
+	for _, endpoint := range slices.Sorted(maps.Keys(m.links)) {
+		for _, key := range m.links[endpoint].current.credential.ListKeys() {
+			m.keyLinks[key] = append(m.keyLinks[key], m.links[endpoint])
+		}
 	}
 }
 
@@ -79,52 +87,52 @@ func (l *link) cancelPrevious() {
 	}
 }
 
-func (c *Client) detachConnection(now time.Duration, link *link) {
+func (m *Multiplexer) detachConnection(now time.Duration, link *link) {
 	if link.connection != nil {
 		link.connection, link.trustRoot = nil, nil
-		c.session.HandleDisconnected(now, link.endpoint)
+		m.group.HandleDisconnected(now, link.endpoint)
 	}
 }
 
 // connect serves one connection until it ends. runContext is that of Run.
-func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *dialer) error {
+func (m *Multiplexer) connect(runContext, ctx context.Context, link *link, dialer *dialer) error {
 	var connection *transport.Connection
 	certificate, err := dialer.credential.ParseCertificate()
 	if err == nil {
-		connection, err = dialer.Dial(ctx, c.environment.Network, certificate, dialer.replica)
+		connection, err = dialer.Dial(ctx, m.environment.Network, certificate, dialer.replica)
 	}
 	if err == nil {
-		connection.SetOverloadMonitor(c.environment.Overload)
+		connection.SetOverloadMonitor(m.environment.Overload)
 		err = connection.Serve(ctx, func(frames []transport.Frame) error {
 			clusters, messages, err := decodeFrames(frames)
-			c.applyAndDeliver(func(now time.Duration) {
+			m.applyAndDeliver(func(now time.Duration) {
 				for _, cluster := range clusters {
 					if ctx.Err() == nil && link.current == dialer {
-						c.handleHello(runContext, now, link, connection, cluster)
+						m.handleHello(runContext, now, link, connection, cluster)
 					}
 				}
 				if link.connection != connection {
 					return
 				}
-				c.session.HandleRoundTrip(link.endpoint, connection.MinRoundTrip())
+				m.group.HandleRoundTrip(link.endpoint, connection.MinRoundTrip())
 				for _, message := range messages {
 					link.recordTrustRoot(message.Control)
-					c.session.HandleFrame(now, link.endpoint, message)
+					m.group.HandleFrame(now, link.endpoint, message)
 				}
 			})
 			return err
 		})
 	}
-	c.applyAndDeliver(func(now time.Duration) {
+	m.applyAndDeliver(func(now time.Duration) {
 		dialer.connected = false
 		if link.connection == connection {
-			c.detachConnection(now, link)
+			m.detachConnection(now, link)
 		}
 		if link.previous == dialer {
 			link.cancelPrevious()
 		}
 		if ctx.Err() == nil && link.lastError == nil {
-			c.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica",
+			m.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica",
 				link.name, "error", err)
 		}
 		if ctx.Err() == nil {
@@ -136,25 +144,25 @@ func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *di
 
 // handleHello adopts a connection once the replica has accepted its certificate, and follows a
 // change of the cluster's addresses.
-func (c *Client) handleHello(
+func (m *Multiplexer) handleHello(
 	ctx context.Context, now time.Duration, link *link, connection *transport.Connection, cluster registry.Cluster,
 ) {
 	if link.connection != connection {
 		link.cancelPrevious()
-		c.detachConnection(now, link)
+		m.detachConnection(now, link)
 		link.connection = connection
 		link.current.connected = true
 		link.lastError = nil
-		c.session.HandleConnected(now, link.endpoint)
-		c.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
+		m.group.HandleConnected(now, link.endpoint, link.current.credential.ListKeys())
+		m.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
 	}
 	credential := link.current.credential
 	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision &&
 		!slices.Equal(endpoints, credential.Replicas) {
 		credential.Revision = cluster.Revision
 		credential.Replicas = endpoints
-		c.replaceLinks(ctx, now, link.path, credential)
-		c.goroutines.Go(func() { saveAddresses(link.path, cluster, c.environment.Logger) })
+		m.replaceLinks(ctx, now, link.path, credential)
+		m.goroutines.Go(func() { saveAddresses(link.path, cluster, m.environment.Logger) })
 	}
 }
 
@@ -186,11 +194,11 @@ func decodeFrames(
 }
 
 // measureQueueDelay returns the longest delay with which a majority of some cluster answers.
-func (c *Client) measureQueueDelay() (longest time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (m *Multiplexer) measureQueueDelay() (longest time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	clusters := map[string][]time.Duration{}
-	for _, link := range c.links {
+	for _, link := range m.links {
 		var delay time.Duration
 		if link.connection != nil {
 			delay = link.connection.GetQueueDelay()

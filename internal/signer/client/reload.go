@@ -3,10 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const reloadInterval = time.Second
@@ -38,30 +43,91 @@ func listCredentialFiles(directory string) (map[string]fileVersion, error) {
 }
 
 // reloadCredentials follows added, changed and deleted files. An invalid file changes nothing.
-func (c *Client) reloadCredentials(ctx context.Context) {
-	files, err := listCredentialFiles(c.directory)
+func (m *Multiplexer) reloadCredentials(ctx context.Context) {
+	files, err := listCredentialFiles(m.directory)
 	if err != nil {
-		c.environment.Logger.Error("cannot list signer credentials", "error", err)
+		m.environment.Logger.Error("cannot list signer credentials", "error", err)
 		return
 	}
+	read := map[string]Credential{}
 	for path, version := range files {
-		if c.files[path] == version {
+		if m.files[path] == version {
 			continue
 		}
-		credential, err := ReadCredential(path)
-		if err == nil {
-			err = c.checkKey(path, credential)
+		if credential, err := ReadCredential(path); err != nil {
+			m.environment.Logger.Error("ignoring signer credential", "error", err)
+		} else {
+			read[path] = credential
 		}
-		if err != nil {
-			c.environment.Logger.Error("ignoring signer credential", "error", err)
-			continue
-		}
-		c.applyAndDeliver(func(now time.Duration) { c.replaceLinks(ctx, now, path, credential) })
 	}
-	for path := range c.files {
+	if m.files == nil || !maps.Equal(m.files, files) {
+		m.applyAndDeliver(func(now time.Duration) { m.replaceCredentials(ctx, now, files, read) })
+	}
+	m.files = files
+}
+
+// replaceCredentials applies the files that have been read, and forgets those that files lacks. It does both in one
+// step, so that a key that moves to another file keeps its session.
+func (m *Multiplexer) replaceCredentials(
+	ctx context.Context, now time.Duration, files map[string]fileVersion, read map[string]Credential,
+) {
+	for path := range m.credentials {
 		if _, found := files[path]; !found {
-			c.applyAndDeliver(func(now time.Duration) { c.replaceLinks(ctx, now, path, Credential{}) })
+			delete(m.credentials, path)
+			m.replaceLinks(ctx, now, path, Credential{})
+			m.undelivered.HaveKeysChanged = true
 		}
 	}
-	c.files = files
+	for _, path := range slices.Sorted(maps.Keys(read)) {
+		if err := m.checkCredential(path, read[path]); err != nil {
+			m.environment.Logger.Error("ignoring signer credential", "error", err)
+			continue
+		}
+		if m.credentials[path].PEM != read[path].PEM {
+			m.undelivered.HaveKeysChanged = true
+		}
+		m.credentials[path] = read[path]
+		m.replaceLinks(ctx, now, path, read[path])
+	}
+	m.updateKeys(now)
+}
+
+// checkCredential decides whether credential may replace that of path.
+func (m *Multiplexer) checkCredential(path string, credential Credential) error {
+	if credential.ChainID != m.options.ChainID {
+		return fmt.Errorf("%s is for chain %q, but this node is on chain %q", path, credential.ChainID, m.options.ChainID)
+	}
+	limit := m.options.MaxKeyCount
+	if limit == 0 {
+		return nil
+	}
+	credentials := maps.Clone(m.credentials)
+	credentials[path] = credential
+	if count := len(collectKeys(credentials)); count > limit {
+		return fmt.Errorf("%s would give this node %d keys, limit is %d", path, count, limit)
+	}
+	return nil
+}
+
+func collectKeys(credentials map[string]Credential) map[chain.PublicKey]bool {
+	keys := map[chain.PublicKey]bool{}
+	for _, credential := range credentials {
+		for _, key := range credential.ListKeys() {
+			keys[key] = true
+		}
+	}
+	return keys
+}
+
+// updateKeys gives the group exactly the keys of the credentials.
+func (m *Multiplexer) updateKeys(now time.Duration) {
+	keys := collectKeys(m.credentials)
+	for _, key := range m.group.ListKeys() {
+		if !keys[key] {
+			m.group.RemoveKey(key)
+		}
+	}
+	for key := range keys {
+		m.group.AddKey(now, key)
+	}
 }

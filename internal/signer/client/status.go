@@ -1,12 +1,12 @@
 package client
 
 import (
-	"maps"
-	"slices"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// Status is the node's view of its signers.
+// Status is the node's view of the signers of one key.
 type Status struct {
 	// Ready means that a majority of one cluster can sign at the node's height.
 	Ready    bool
@@ -24,14 +24,14 @@ type ReplicaStatus struct {
 	Error string
 }
 
-// GetStatus returns the state of every link.
-func (c *Client) GetStatus() Status {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	sessionStatus := c.session.GetStatus()
+// GetStatus returns the state of every link of key.
+func (m *Multiplexer) GetStatus(key chain.PublicKey) Status {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	signer := m.getKeySigner(key)
+	sessionStatus := signer.session.GetStatus()
 	status := Status{Ready: sessionStatus.Ready}
-	for _, endpoint := range slices.Sorted(maps.Keys(c.links)) {
-		link := c.links[endpoint]
+	for _, link := range signer.links {
 		replica := ReplicaStatus{
 			Cluster: link.current.credential.Cluster, Name: link.name, Address: link.current.replica.Address,
 			State: "unreachable",
@@ -42,7 +42,7 @@ func (c *Client) GetStatus() Status {
 		if link.connection != nil {
 			replica.Connected = true
 			replica.RoundTrip = link.connection.RoundTrip()
-			switch key := sessionStatus.Endpoints[endpoint]; {
+			switch key := sessionStatus.Endpoints[link.endpoint]; {
 			case key == nil:
 				replica.State = "connecting"
 			case key.Fence != nil:

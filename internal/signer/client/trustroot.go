@@ -9,18 +9,17 @@ import (
 
 // PollTrustRoot asks the replicas for their trust roots, which needs no view. It returns the highest of the earlier
 // answers, or nil. Replicas of earlier releases never answer.
-func (c *Client) PollTrustRoot() (highest *proof.TrustRoot, isConnected bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	request := &protocol.NodeFrame{
-		Key: protocol.NewKeyID(c.chainID, c.publicKey), Control: &protocol.NodeControl{NeedsTrustRoot: true},
-	}
-	for _, link := range c.links {
+func (m *Multiplexer) PollTrustRoot() (highest *proof.TrustRoot, isConnected bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, link := range m.links {
 		if link.connection == nil {
 			continue
 		}
 		isConnected = true
-		c.sendFrame(link.connection, request)
+		m.sendFrames(link.connection, &protocol.NodeFrame{
+			Key: link.current.credential.GetKeyID(), Control: &protocol.NodeControl{NeedsTrustRoot: true},
+		})
 		if root := link.trustRoot; root != nil && (highest == nil || root.Height > highest.Height) {
 			highest = root
 		}

@@ -1,5 +1,5 @@
 // Package pki issues and checks the certificates of one signer cluster. A certificate states its
-// holder's role and, for a node, the consensus key that it may use.
+// holder's role and, for a node, the consensus keys that it may use.
 //
 // Certificates do not expire, because an expiry or a wrong clock would stop signing. They end by
 // revocation, which the cluster's registry records.

@@ -35,6 +35,10 @@ const (
 	approvalsScheme   = "haltsafe-approvals"
 )
 
+// MaxNodeKeyCount limits the keys of one certificate. At 70 bytes for each, it stays below the 256 KiB that a TLS
+// handshake accepts.
+const MaxNodeKeyCount = 2500
+
 // Subject is what a certificate says about its holder.
 type Subject struct {
 	Role Role   `json:"role"`

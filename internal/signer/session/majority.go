@@ -56,6 +56,9 @@ func (s *Session) RequestRecord(now time.Duration) {
 	s.reader.requestRecord()
 }
 
+// HasEndpoint reports whether the session uses the connection at endpointID.
+func (s *Session) HasEndpoint(endpointID int) bool { return s.context.FindEndpoint(endpointID) != nil }
+
 // IsCustodyElsewhere reports whether the replica at endpointID is known to be of a cluster that neither has the key's
 // custody nor is taking it, such as a prepared target or a former source.
 func (s *Session) IsCustodyElsewhere(endpointID int) bool {

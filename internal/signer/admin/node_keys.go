@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// ListNodes returns the nodes whose latest unrevoked credential is for one of keys. It lists a node once for each
+// key if the order of its credentials is unknown. An earlier credential for another key may be that of another node
+// with the same name, so it counts while it is connected, and is listed in omitted otherwise.
+func (a *Admin) ListNodes(ctx context.Context, keys []registry.Key) (nodes, omitted []NodeSpec) {
+	contents := a.GetRegistry()
+	names, latest := contents.ListNodeNames(), listLatestNodeNames(contents)
+	listLinks := a.newLinkLister(ctx, contents)
+	for _, key := range keys {
+		for _, name := range names[key.ID()] {
+			isNode := func(link control.Link) bool { return link.Name == name && key.IsUsableBy(link.Subject) }
+			if slices.Contains(latest[key.ID()], name) || slices.ContainsFunc(listLinks(), isNode) {
+				nodes = append(nodes, NodeSpec{name, key.Name})
+			} else {
+				omitted = append(omitted, NodeSpec{name, key.Name})
+			}
+		}
+	}
+	return nodes, omitted
+}
+
+// listLatestNodeNames is ListNodeNames for the latest unrevoked credentials of each name.
+func listLatestNodeNames(contents *registry.Registry) map[protocol.KeyID][]string {
+	latest, sequences := *contents, map[string]uint64{}
+	for _, credential := range latest.Credentials {
+		if !credential.Revoked && credential.Role == pki.RoleNode {
+			sequences[credential.Name] = max(sequences[credential.Name], credential.Sequence)
+		}
+	}
+	latest.Credentials = maps.Clone(latest.Credentials)
+	maps.DeleteFunc(latest.Credentials, func(_ string, credential registry.Credential) bool {
+		return credential.Sequence < sequences[credential.Name]
+	})
+	return latest.ListNodeNames()
+}
+
+// ListNodeKeys returns the names of the keys of the node's latest unrevoked credentials, except removed keys.
+func (a *Admin) ListNodeKeys(node string) (names []string) {
+	contents := a.GetRegistry()
+	latest := listLatestNodeNames(contents)
+	for _, key := range contents.ListKeys() {
+		if slices.Contains(latest[key.ID()], node) {
+			names = append(names, key.Name)
+		}
+	}
+	return names
+}
+
+// ListMigratingNodes returns what the credentials of target must cover when keys move there, and the omitted nodes of
+// ListNodes. A node has one credential per cluster, so that also covers the keys that the node already uses in target.
+func (a *Admin) ListMigratingNodes(
+	ctx context.Context, target *Admin, keys []registry.Key,
+) (nodes, omitted []NodeSpec, err error) {
+	contents := a.GetRegistry()
+	nodes, omitted = a.ListNodes(ctx, keys)
+	groups, err := groupNodeKeys(contents, nodes)
+	if err != nil {
+		return nil, nil, err
+	}
+	held := map[string][]pki.Subject{}
+	for _, credential := range contents.Credentials {
+		if !credential.Revoked {
+			held[credential.Name] = append(held[credential.Name], credential.Subject)
+		}
+	}
+	// Two credentials with one name may be those of two nodes.
+	for _, node := range groups {
+		coversAll := func(subject pki.Subject) bool {
+			return !slices.ContainsFunc(node.keys, func(key registry.Key) bool { return !key.IsUsableBy(subject) })
+		}
+		if len(node.keys) > 1 && !slices.ContainsFunc(held[node.name], coversAll) {
+			return nil, nil, fmt.Errorf("node %q has credentials for keys %q and %q: revoke the unused one, or leave out "+
+				"--credentials and run `haltsafe signer credential issue`", node.name, node.keys[0].Name, node.keys[1].Name)
+		}
+	}
+	return append(nodes, target.listRetainedKeys(ctx, groups, held)...), omitted, nil
+}
+
+// listRetainedKeys returns the keys of the nodes' latest credentials that are in use: the credential is connected, or
+// one of sourceSubjects, by node name, has both this key and one that moves.
+func (a *Admin) listRetainedKeys(
+	ctx context.Context, nodes []nodeKeys, sourceSubjects map[string][]pki.Subject,
+) (retained []NodeSpec) {
+	contents := a.GetRegistry()
+	latest, byName := listLatestNodeNames(contents), map[string]nodeKeys{}
+	for _, node := range nodes {
+		byName[node.name] = node
+	}
+	listLinks := a.newLinkLister(ctx, contents)
+	for _, key := range contents.ListKeys() {
+		for _, name := range latest[key.ID()] {
+			node, isMigrating := byName[name]
+			hasBoth := func(subject pki.Subject) bool { return key.IsUsableBy(subject) && node.keys[0].IsUsableBy(subject) }
+			isNode := func(link control.Link) bool { return link.Name == name && key.IsUsableBy(link.Subject) }
+			if isMigrating && key.ChainID == node.keys[0].ChainID &&
+				(slices.ContainsFunc(sourceSubjects[name], hasBoth) || slices.ContainsFunc(listLinks(), isNode)) {
+				retained = append(retained, NodeSpec{name, key.Name})
+			}
+		}
+	}
+	return retained
+}
+
+// newLinkLister returns a function that reads the connected nodes at its first call.
+func (a *Admin) newLinkLister(ctx context.Context, contents *registry.Registry) func() []control.Link {
+	return sync.OnceValue(func() []control.Link {
+		reader := a.newReader()
+		reader.view.Store(contents) // A recovery must not store a removal of its keys.
+		return reader.GetStatus(ctx).listNodeLinks()
+	})
+}

@@ -1,0 +1,270 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+)
+
+// KeyResult ends a request of Key.
+type KeyResult struct {
+	Key chain.PublicKey
+	protocol.SignResult
+}
+
+// KeyRecord is the changed read-back of Key.
+type KeyRecord struct {
+	Key chain.PublicKey
+	*protocol.Record
+}
+
+// GroupRecovery is a payload that the node sends as the validator From. A zero To means all nodes.
+type GroupRecovery struct {
+	From, To chain.Address
+	Payload  []byte
+}
+
+// GroupOutput is the Output of all keys.
+type GroupOutput struct {
+	Frames   []base.Frame
+	Results  []KeyResult
+	Records  []KeyRecord
+	Claims   []*chain.Claim
+	Recovery []GroupRecovery
+	Errors   []error
+	// Deadline is the time of the next HandleTick, or zero if none is due.
+	Deadline time.Duration
+}
+
+// Group runs a Session for each key of one node. An endpoint is a connection, which any number of keys may share. It is
+// not safe for concurrent use.
+type Group struct {
+	config Config
+	// members are ordered by public key.
+	members     []*member
+	membersByID map[protocol.KeyID]*member
+	// touched are the members that have had an input since the last Flush.
+	touched       []*member
+	roundTrips    map[int]time.Duration
+	view          protocol.View
+	overloadDelay time.Duration
+}
+
+type member struct {
+	*Session
+	deadline  time.Duration
+	isTouched bool
+}
+
+// NewGroup returns a group without keys. It ignores config.PublicKey.
+func NewGroup(config Config) *Group {
+	return &Group{config: config, membersByID: map[protocol.KeyID]*member{}, roundTrips: map[int]time.Duration{}}
+}
+
+func (g *Group) searchMember(key chain.PublicKey) (index int, found bool) {
+	return slices.BinarySearchFunc(g.members, key, func(m *member, key chain.PublicKey) int {
+		return bytes.Compare(m.context.PublicKey[:], key[:])
+	})
+}
+
+func (g *Group) findMember(key chain.PublicKey) *member {
+	if index, found := g.searchMember(key); found {
+		return g.members[index]
+	}
+	return nil
+}
+
+// FindSession returns the session of key, or nil. The caller may only read it.
+func (g *Group) FindSession(key chain.PublicKey) *Session {
+	if m := g.findMember(key); m != nil {
+		return m.Session
+	}
+	return nil
+}
+
+// ListKeys returns the keys in ascending order.
+func (g *Group) ListKeys() []chain.PublicKey {
+	keys := make([]chain.PublicKey, len(g.members))
+	for index, m := range g.members {
+		keys[index] = m.context.PublicKey
+	}
+	return keys
+}
+
+// AddKey starts a session with the latest view and no endpoint, unless key has one.
+func (g *Group) AddKey(now time.Duration, key chain.PublicKey) {
+	index, found := g.searchMember(key)
+	if found {
+		return
+	}
+	config := g.config
+	config.PublicKey = key
+	added := &member{Session: New(config)}
+	g.members = slices.Insert(g.members, index, added)
+	g.membersByID[added.context.KeyID] = added
+	if g.view.State != nil {
+		g.touchMember(now, added).SetView(now, g.view)
+	}
+}
+
+// RemoveKey ends the session of key. Its open requests get no result.
+func (g *Group) RemoveKey(key chain.PublicKey) {
+	if index, found := g.searchMember(key); found {
+		removed := g.members[index]
+		delete(g.membersByID, removed.context.KeyID)
+		g.members = slices.Delete(g.members, index, index+1)
+		g.touched = slices.DeleteFunc(g.touched, func(m *member) bool { return m == removed })
+	}
+}
+
+// touchMember prepares m for an input, and has the next Flush advance it.
+func (g *Group) touchMember(now time.Duration, m *member) *Session {
+	if !m.isTouched {
+		m.isTouched = true
+		g.touched = append(g.touched, m)
+	}
+	m.HandleTick(now)
+	m.SetOverloadDelay(g.overloadDelay)
+	return m.Session
+}
+
+// SetOverloadDelay is Session.SetOverloadDelay for all keys.
+func (g *Group) SetOverloadDelay(delay time.Duration) { g.overloadDelay = delay }
+
+// SetView is Session.SetView for all keys.
+func (g *Group) SetView(now time.Duration, view protocol.View) {
+	g.view = view
+	for _, m := range g.members {
+		g.touchMember(now, m).SetView(now, view)
+	}
+}
+
+// ObservePassedView is Session.ObservePassedView for all keys.
+func (g *Group) ObservePassedView(view protocol.View) {
+	for _, m := range g.members {
+		m.ObservePassedView(view)
+	}
+}
+
+// Sign asks for a signature of key. An unknown key gets no result.
+func (g *Group) Sign(now time.Duration, key chain.PublicKey, request protocol.SignRequest) {
+	if m := g.findMember(key); m != nil {
+		g.touchMember(now, m).Sign(now, request)
+	}
+}
+
+// RequestRecord starts a read of the record of key.
+func (g *Group) RequestRecord(now time.Duration, key chain.PublicKey) {
+	if m := g.findMember(key); m != nil {
+		g.touchMember(now, m).RequestRecord(now)
+	}
+}
+
+// ObserveSignature reports a verified signature of key that the network has shown.
+func (g *Group) ObserveSignature(key chain.PublicKey, signed chain.SignedMessage) {
+	if m := g.findMember(key); m != nil {
+		recordSignature(m.context, signed)
+	}
+}
+
+// ObserveVotes is ObserveSignature for each key that has a vote in votes.
+func (g *Group) ObserveVotes(validators *chain.ValidatorSet, votes *chain.VoteGroup) {
+	for _, m := range g.members {
+		m.observeGroup(validators, votes)
+	}
+}
+
+// HandleRecovery handles a payload from a node that the network has authenticated for each validator of origins.
+func (g *Group) HandleRecovery(now time.Duration, origins []chain.Address, payload []byte) {
+	for _, m := range g.members {
+		if len(origins) > 0 {
+			g.touchMember(now, m).HandleRecovery(now, origins[0], payload)
+		}
+	}
+}
+
+// HandleConnected reports a new connection to a replica, whose credential covers keys.
+func (g *Group) HandleConnected(now time.Duration, endpointID int, keys []chain.PublicKey) {
+	g.HandleDisconnected(now, endpointID)
+	for _, key := range keys {
+		if m := g.findMember(key); m != nil {
+			g.touchMember(now, m).HandleConnected(now, endpointID)
+		}
+	}
+}
+
+// HandleDisconnected reports that the connection has ended.
+func (g *Group) HandleDisconnected(now time.Duration, endpointID int) {
+	delete(g.roundTrips, endpointID)
+	for _, m := range g.members {
+		if m.context.FindEndpoint(endpointID) != nil {
+			g.touchMember(now, m).HandleDisconnected(now, endpointID)
+		}
+	}
+}
+
+// HandleRoundTrip reports the shortest round trip that has been measured to the replica at endpointID.
+func (g *Group) HandleRoundTrip(endpointID int, roundTrip time.Duration) {
+	if g.roundTrips[endpointID] == roundTrip {
+		return
+	}
+	g.roundTrips[endpointID] = roundTrip
+	for _, m := range g.members {
+		m.HandleRoundTrip(endpointID, roundTrip)
+	}
+}
+
+// HandleFrame passes a frame from the replica at endpointID to the session of its key.
+func (g *Group) HandleFrame(now time.Duration, endpointID int, frame *protocol.ReplicaFrame) {
+	if m := g.membersByID[frame.Key]; m != nil {
+		g.touchMember(now, m).HandleFrame(now, endpointID, frame)
+	}
+}
+
+// HandleTick advances the clock of the sessions that have a timer due.
+func (g *Group) HandleTick(now time.Duration) {
+	for _, m := range g.members {
+		if m.deadline != 0 && m.deadline <= now {
+			g.touchMember(now, m)
+		}
+	}
+}
+
+// Flush advances the sessions that have had an input, and returns their output.
+func (g *Group) Flush() (output GroupOutput) {
+	for _, m := range g.touched {
+		m.isTouched = false
+		m.flushInto(&output)
+	}
+	g.touched = g.touched[:0]
+	for _, m := range g.members {
+		if m.deadline != 0 && (output.Deadline == 0 || m.deadline < output.Deadline) {
+			output.Deadline = m.deadline
+		}
+	}
+	return output
+}
+
+func (m *member) flushInto(output *GroupOutput) {
+	own, key := m.Flush(), m.context.PublicKey
+	m.deadline = own.Deadline
+	output.Frames = append(output.Frames, own.Frames...)
+	output.Claims = append(output.Claims, own.Claims...)
+	for _, result := range own.Results {
+		output.Results = append(output.Results, KeyResult{key, result})
+	}
+	if own.Record != nil {
+		output.Records = append(output.Records, KeyRecord{key, own.Record})
+	}
+	for _, message := range own.Recovery {
+		output.Recovery = append(output.Recovery, GroupRecovery{m.context.Address, message.To, message.Payload})
+	}
+	for _, err := range own.Errors {
+		output.Errors = append(output.Errors, fmt.Errorf("validator %v: %w", m.context.Address, err))
+	}
+}
