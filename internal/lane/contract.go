@@ -39,7 +39,8 @@ type Pool interface {
 	// DeliverEntries gets the entries of each batch, those of the node's own lane too. An entry can arrive in several
 	// batches, and before its predecessor: the pool's stream.Receiver orders them. The slice is valid during the call.
 	DeliverEntries(source batch.Reference, entries []Entry)
-	// AcceptTransactions reports that the clients of all submissions up to last may be answered.
+	// AcceptTransactions reports that all submissions up to last are at a node in another site, where there is one. Their
+	// clients may be answered once the origin's disk holds them too.
 	AcceptTransactions(last stream.Sequence)
 }
 
@@ -49,16 +50,21 @@ type Commit struct {
 	// CapacityBytes is what all lanes together may seal for each block, and in each BlockInterval.
 	CapacityBytes int
 	BlockInterval time.Duration
+	// Draws are those of the blocks at ListDrawHeights(Height).
+	Draws [2]Draw
 }
 
 // Service is what the rest of the node calls, within the event loop.
 type Service interface {
-	// SubmitTransaction takes a checked transaction of a client, which must never be modified. An error is a refusal.
-	SubmitTransaction(transaction []byte, price Price) (stream.Sequence, error)
-	// RestoreTransaction takes a transaction from the origin's disk, before any submission. It cannot be refused.
-	RestoreTransaction(transaction []byte, price Price) stream.Sequence
-	// MarkDurable reports that the origin's disk holds all submissions up to last.
-	MarkDurable(last stream.Sequence)
+	// GetMinPrice returns the lowest price at which the node may admit a client's transaction. ErrCutOff and
+	// ErrBacklogFull refuse any price.
+	GetMinPrice() (Price, error)
+	// AppendTransaction takes a checked transaction of at most stream.MaxTransactionBytes, which must never be modified.
+	// Those on the origin's disk precede all others. Sequences are consecutive, from 1.
+	AppendTransaction(transaction []byte, price Price) stream.Sequence
+	// ReportForgedBatch reports that DeliverEntries has brought an entry that CheckEntries calls invalid at every node.
+	// The node drops the lane, and follows none of its owner's validators for forgeryPenalty.
+	ReportForgedBatch(lane batch.LaneID)
 	// RemoveTransaction reports that a submission has committed or was dropped.
 	RemoveTransaction(sequence stream.Sequence)
 	// HandleCommit follows the RemoveTransaction calls of each block. No lane has capacity before the first call.

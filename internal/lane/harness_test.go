@@ -36,8 +36,10 @@ type testNode struct {
 	chain    *testChain
 	receiver *stream.Receiver[Entry]
 	// released holds the transactions in the order of release, with repetitions.
-	released, unaccepted       []*record
-	isCensoring, isDiskStalled bool
+	released, unaccepted []*record
+	isCensoring          bool
+	// interceptSubmission replaces the handling of each submission, as a faulty last hop can.
+	interceptSubmission func(owner *testNode, lane batch.LaneID, route batch.Route, payload []byte)
 }
 
 // testChain commits, once a second, all that its proposer has released.
@@ -193,10 +195,13 @@ func (n *testNode) submitNew(byteCount int, price Price) *record {
 	binary.BigEndian.PutUint32(next.content, uint32(len(n.chain.records)))
 	n.chain.records = append(n.chain.records, next)
 	n.Call(func() {
-		if next.sequence, next.refusal = n.SubmitTransaction(next.content, price); next.refusal == nil {
-			if n.unaccepted = append(n.unaccepted, next); !n.isDiskStalled {
-				n.MarkDurable(next.sequence)
-			}
+		var minPrice Price
+		switch minPrice, next.refusal = n.GetMinPrice(); {
+		case next.refusal != nil:
+		case price < minPrice:
+			next.refusal = &CongestionError{price, minPrice}
+		default:
+			next.sequence, n.unaccepted = n.AppendTransaction(next.content, price), append(n.unaccepted, next)
 		}
 	})
 	return next
@@ -207,7 +212,9 @@ func (n *testNode) getRecord(transaction []byte) *record {
 }
 
 func (n *testNode) HandleSubmission(lane batch.LaneID, isStaked bool, route batch.Route, payload []byte) {
-	if !n.isCensoring {
+	if n.interceptSubmission != nil {
+		n.interceptSubmission(n, lane, route, payload)
+	} else if !n.isCensoring {
 		n.Lanes.HandleSubmission(lane, isStaked, route, payload)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/stream"
@@ -21,9 +22,12 @@ type Lanes struct {
 	tickTimer *mesh.Timer
 }
 
-// New returns a node's lanes, with a new incarnation of its stream.
+// New returns a node's lanes, with a new incarnation of its stream. It registers mesh.ProtocolLanes.
 func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Transport) *Lanes {
-	table := &laneTable{mesh: node, capacity: capacity{laneCount: 1}, ignoredUntil: map[batch.LaneID]time.Duration{}}
+	table := &laneTable{
+		mesh: node, sites: newSiteTracker(node), capacity: capacity{laneCount: 1},
+		ignoredUntil: map[batch.LaneID]time.Duration{}, bannedUntil: map[chain.Address]time.Duration{},
+	}
 	l := &Lanes{table: table, pool: pool}
 	l.owner = &owner{
 		laneTable: table, pool: pool, deliverBatch: l.deliverBatch, queues: laneQueues{capacity: &table.capacity},
@@ -68,22 +72,13 @@ func (l *Lanes) GetStatus() Status {
 	return status
 }
 
-func (l *Lanes) SubmitTransaction(transaction []byte, price Price) (stream.Sequence, error) {
-	if err := l.origin.checkAdmission(len(transaction), price); err != nil {
-		return 0, err
-	}
-	return l.origin.appendTransaction(transaction, price), nil
+func (l *Lanes) GetMinPrice() (Price, error) { return l.origin.getMinPrice() }
+
+func (l *Lanes) AppendTransaction(transaction []byte, price Price) stream.Sequence {
+	return l.origin.appendTransaction(transaction, price)
 }
 
-func (l *Lanes) RestoreTransaction(transaction []byte, price Price) stream.Sequence {
-	l.origin.durableSequence = l.origin.appendTransaction(transaction, price)
-	return l.origin.durableSequence
-}
-
-func (l *Lanes) MarkDurable(last stream.Sequence) {
-	l.origin.durableSequence = max(l.origin.durableSequence, last)
-	l.origin.acceptTransactions()
-}
+func (l *Lanes) ReportForgedBatch(lane batch.LaneID) { l.table.banOwner(lane) }
 
 func (l *Lanes) RemoveTransaction(sequence stream.Sequence) {
 	l.origin.stream.Remove(sequence)
@@ -99,6 +94,7 @@ func (l *Lanes) HandleCommit(commit Commit) {
 		l.tickTimer.Reset(0)
 	}
 	l.table.capacity.applyCommit(commit, l.table.mesh.Now())
+	l.table.sites.countCommit()
 	l.table.rankLanes()
 	l.origin.auditStream()
 }
@@ -123,12 +119,12 @@ func (l *Lanes) deliverBatch(source batch.Reference, header batchHeader, entries
 	}
 	l.pool.DeliverEntries(source, entries)
 	if l.origin.recordEchoes(source, entries) {
-		l.HandleRemoteTip(source.Lane)
+		l.HandleReplicaTips(source.Lane)
 	}
 	return nil
 }
 
-func (l *Lanes) HandleRemoteTip(lane batch.LaneID) {
+func (l *Lanes) HandleReplicaTips(lane batch.LaneID) {
 	l.origin.completeEntries(lane)
 	l.origin.acceptTransactions()
 }
@@ -140,14 +136,19 @@ func (l *Lanes) HandleSubmission(lane batch.LaneID, isStaked bool, route batch.R
 		return
 	}
 	isQueued := lane == l.owner.tip.Lane && l.owner.queueEntries(getStakeClass(isStaked), entries, header.Price, false)
-	if !isQueued || header.NeedsAcknowledgement {
-		l.table.transport.SendReply(lane, route, encodeMessage(replyHeader{header.Number, isQueued}, nil))
+	if isQueued && !header.NeedsAcknowledgement {
+		return
 	}
+	reply := replyHeader{Digest: computeDigest(lane, header, entries)}
+	if isQueued {
+		reply.Signature = l.table.mesh.Sign(reply.getSignBytes(l.table.mesh))
+	}
+	l.table.transport.SendReply(lane, route, encodeMessage(reply, nil))
 }
 
-func (l *Lanes) HandleReply(lane batch.LaneID, isFromOtherSite bool, payload []byte) {
+func (l *Lanes) HandleReply(_ batch.LaneID, isFromOtherSite bool, payload []byte) {
 	if reply, _, err := decodeMessage[replyHeader](payload); err == nil {
-		l.origin.applyReply(lane, reply, isFromOtherSite)
+		l.origin.applyReply(reply, isFromOtherSite)
 		l.origin.acceptTransactions()
 	}
 }

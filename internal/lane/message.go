@@ -1,10 +1,14 @@
 package lane
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 	"github.com/haltsafe/haltsafe/internal/stream"
 )
@@ -45,7 +49,7 @@ type batchHeader struct {
 }
 
 type submissionHeader struct {
-	// Number is random, and identifies the reply.
+	// Number is random, so that no reply to an earlier submission counts.
 	Number uint64
 	// Price is the lowest among the entries.
 	Price Price
@@ -53,9 +57,24 @@ type submissionHeader struct {
 	NeedsAcknowledgement bool
 }
 
+// replyHeader is an acknowledgement if the owner has signed it, and otherwise a refusal. A hop that forges a refusal
+// gains no more than by dropping the submission.
 type replyHeader struct {
-	Number   uint64
-	IsQueued bool
+	Digest    chain.Hash
+	Signature chain.Signature
+}
+
+func (r replyHeader) getSignBytes(node *mesh.Mesh) []byte {
+	return append(chain.NewSigningDomain("lane-acknowledgement/1", node.Self.ChainID), r.Digest[:]...)
+}
+
+// computeDigest covers the whole submission, since any hop can change it.
+func computeDigest(lane batch.LaneID, header submissionHeader, entries []Entry) chain.Hash {
+	preimage := binary.BigEndian.AppendUint64(append(encodeMessage(header, nil), lane.Owner[:]...), lane.Epoch)
+	for _, entry := range entries {
+		preimage = append(preimage, entry.ID[:]...)
+	}
+	return sha256.Sum256(preimage)
 }
 
 func encodeMessage[Header any](header Header, entries []Entry) []byte {

@@ -32,8 +32,8 @@ type origin struct {
 	// prices has each pending transaction.
 	prices map[stream.Sequence]Price
 	// The transactions after sealedSequence have unsealedBytes.
-	sealedSequence, durableSequence, acceptedSequence stream.Sequence
-	unsealedBytes                                     int
+	sealedSequence, acceptedSequence stream.Sequence
+	unsealedBytes                    int
 	// backlogPrice is the lowest that the backlog admitted at flushedAt.
 	flushedAt    time.Duration
 	backlogPrice Price
@@ -56,19 +56,15 @@ func (o *origin) refreshAdmission() {
 	}
 }
 
-func (o *origin) checkAdmission(byteCount int, price Price) error {
+func (o *origin) getMinPrice() (Price, error) {
 	o.refreshAdmission()
-	switch backlogBytes, minPrice := o.byteCount+o.unsealedBytes, max(o.lanePrice, o.backlogPrice); {
-	case byteCount > stream.MaxTransactionBytes:
-		return fmt.Errorf("transaction has %d bytes, limit is %d", byteCount, stream.MaxTransactionBytes)
+	switch backlogBytes := o.byteCount + o.unsealedBytes; {
 	case o.isCutOff:
-		return ErrCutOff
-	case backlogBytes+byteCount > maxBacklogBytes:
-		return fmt.Errorf("%w: they have %d bytes, limit is %d", ErrBacklogFull, backlogBytes, maxBacklogBytes)
-	case price < minPrice:
-		return &CongestionError{price, minPrice}
+		return 0, ErrCutOff
+	case backlogBytes >= maxBacklogBytes:
+		return 0, fmt.Errorf("%w: they have %d bytes, limit is %d", ErrBacklogFull, backlogBytes, maxBacklogBytes)
 	}
-	return nil
+	return max(o.lanePrice, o.backlogPrice), nil
 }
 
 func (o *origin) appendTransaction(transaction []byte, price Price) stream.Sequence {
@@ -124,9 +120,9 @@ func (o *origin) addSealedEntries(sealed []stream.Entry, sequences []stream.Sequ
 }
 
 // acceptTransactions is the only place that lets clients be answered: once a transaction and all its predecessors are
-// on the origin's disk and at a node in another site.
+// at a node in another site.
 func (o *origin) acceptTransactions() {
-	if sequence := min(o.durableSequence, o.getReplicatedSequence()); sequence > o.acceptedSequence {
+	if sequence := o.getReplicatedSequence(); sequence > o.acceptedSequence {
 		o.acceptedSequence = sequence
 		o.pool.AcceptTransactions(sequence)
 	}

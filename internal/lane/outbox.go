@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/stream"
 )
@@ -29,10 +30,10 @@ type outgoingEntry struct {
 	Entry
 	price        Price
 	lastSequence stream.Sequence
-	// lane is nil while the entry waits for one. Otherwise it has submissionNumber, which times out at deadline plus
-	// queueDelay, the longest that the lane has announced since.
+	// lane is nil while the entry waits for one. Otherwise its submission times out at deadline plus queueDelay, the
+	// longest that the lane has announced since. digest is that of the submission until its reply, and then zero.
 	lane                 *laneView
-	submissionNumber     uint64
+	digest               chain.Hash
 	deadline, queueDelay time.Duration
 	timeoutCount         int
 	// echo is the last batch in which the entry has returned.
@@ -134,21 +135,27 @@ func (o *outbox) sendSubmission(lane candidate, outgoing []*outgoingEntry, price
 	}
 	if isSent {
 		lane.outstandingBytes += sumBytes(entries)
+		digest := computeDigest(lane.Lane, header, entries)
 		for _, entry := range outgoing {
-			entry.lane, entry.submissionNumber, entry.queueDelay = lane.laneView, header.Number, queueDelay
+			entry.lane, entry.digest, entry.queueDelay = lane.laneView, digest, queueDelay
 			entry.deadline = o.mesh.Now() + transferTime + time.Duration(1+entry.timeoutCount)*echoTimeout
 		}
 	}
 	return isSent
 }
 
-func (o *outbox) applyReply(lane batch.LaneID, reply replyHeader, isFromOtherSite bool) {
+// applyReply verifies at most one signature for each submission.
+func (o *outbox) applyReply(reply replyHeader, isFromOtherSite bool) {
+	var isVerified, isQueued bool
 	for _, entry := range o.entries {
-		switch {
-		case entry.lane == nil || entry.submissionNumber != reply.Number || entry.lane.Lane != lane:
-		case reply.IsQueued:
-			entry.isAcknowledged = isFromOtherSite
-		default:
+		if entry.lane == nil || entry.digest != reply.Digest || entry.digest == (chain.Hash{}) {
+			continue
+		}
+		if !isVerified {
+			isVerified, isQueued = true, reply.Signature != chain.Signature{} &&
+				o.mesh.VerifySignature(entry.lane.Lane.Owner, reply.getSignBytes(o.mesh), reply.Signature)
+		}
+		if entry.digest, entry.isAcknowledged = (chain.Hash{}), isFromOtherSite; !isQueued {
 			entry.lane.avoidedUntil = max(entry.lane.avoidedUntil, o.mesh.Now()+refusalPenalty)
 			entry.detachLane()
 		}
@@ -167,9 +174,8 @@ func (o *outbox) recordEchoes(source batch.Reference, entries []Entry) (hasEcho 
 
 // completeEntries marks the entries whose echo in lane has reached another site.
 func (o *outbox) completeEntries(lane batch.LaneID) {
-	remoteTip, isStandalone := o.transport.GetRemoteTip(lane), o.isStandalone()
 	for _, entry := range o.entries {
-		if !entry.isComplete && entry.echo.Lane == lane && (isStandalone || entry.echo.Sequence <= remoteTip) {
+		if !entry.isComplete && entry.echo.Lane == lane && o.isReplicated(entry.echo) {
 			entry.detachLane()
 			delete(o.byID, entry.ID)
 			o.byteCount -= len(entry.Encoded)

@@ -12,7 +12,8 @@ import (
 const (
 	// A candidate waits openingDelay for each doubling of its expected rank beyond targetLaneCount, so that better
 	// ones open first.
-	openingDelay = 4 * time.Second
+	openingDelay    = 4 * time.Second
+	maxExpectedRank = 64 * targetLaneCount
 	// Each batch costs every node two packets and a signature. The active lanes therefore seal one batch per
 	// batchSpacing between them, and each at least one per maxSealPeriod.
 	batchSpacing  = 25 * time.Millisecond
@@ -63,19 +64,19 @@ func (o *owner) updateOwnership() {
 	if !bytes.Equal(self.Credential, o.candidacy.credential) {
 		o.candidacy = candidacy{node: self.ID, credential: self.Credential}
 	}
-	_ = o.candidacy.updateTicket(o.mesh, o.capacity.commit.Height) // After an error, the node has no stake.
+	_ = o.candidacy.updateTicket(o.mesh, &o.capacity.commit) // After an error, the node has no stake.
 	own := o.candidacy
 	if view := o.findView(o.tip.Lane); view != nil {
 		own = view.candidacy // Other nodes know only the credential with which the lane has opened.
 	}
-	expectedRank := own.ticket * float64(max(self.TotalPower-self.Power, 0))
+	expectedRank := min(own.ticket*float64(max(self.TotalPower-self.Power, 0)), maxExpectedRank)
 	switch {
 	case len(own.stakes) == 0 || o.isOutranked(own):
 		if o.occupiedAt = now; o.hasOpenLane() {
 			o.isClosing = true
 			o.scheduleFlush()
 		}
-	case o.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
+	case o.sites.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
 		o.occupiedAt = now // A cut-off node cannot tell which lanes are vacant.
 	case !o.hasLane() && float64(now-o.occupiedAt) >= float64(openingDelay)*math.Log2(expectedRank/targetLaneCount):
 		o.tip, o.isClosing = batch.Reference{Lane: batch.LaneID{Owner: self.ID, Epoch: o.mesh.Random.Uint64()}}, false

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
 func (c *testChain) waitForOwners(timeout time.Duration) {
@@ -17,10 +19,10 @@ func TestTicketsSampleByPower(t *testing.T) {
 	const termCount = 2000
 	winCount := 0
 	for term := range int64(termCount) {
-		height := term * termBlockCount
-		heavyTicket, isWinner := drawTicket(chain.Address{255}, 30, height), true
+		commit := &Commit{Height: term * termBlockCount}
+		heavyTicket, isWinner := drawTicket(mesh.Stake{Validator: chain.Address{255}, Power: 30}, commit), true
 		for index := range byte(70) {
-			isWinner = isWinner && heavyTicket < drawTicket(chain.Address{index}, 1, height)
+			isWinner = isWinner && heavyTicket < drawTicket(mesh.Stake{Validator: chain.Address{index}, Power: 1}, commit)
 		}
 		if isWinner {
 			winCount++
@@ -96,4 +98,31 @@ func TestDistantOriginIsAcceptedByAcknowledgement(t *testing.T) {
 	const roundTrip = 300 * time.Millisecond
 	c := startChain(t, chainOptions{powers: followerPowers, siteCount: 5, roundTrip: roundTrip})
 	c.requireAcceptance(roundTrip+submitPeriod+10*time.Millisecond, c.offerLoad(c.nodes[4:], 5000, 2*time.Second)...)
+}
+
+func TestChosenKeyCannotWinDraw(t *testing.T) {
+	oldKey, _ := chaintest.NewKey("old")
+	validators, err := chain.NewValidatorSet([]chain.Validator{{PublicKey: oldKey, Power: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	old, draws := mesh.Stake{Validator: oldKey.Address(), Power: 1}, [3]Draw{}
+	for index := range draws {
+		draws[index] = Draw{chain.Hash{byte(index)}, validators}
+	}
+	// The ticket changes once in each term, although the pair of Draws moves on at another height.
+	var tickets []float64
+	for height := int64(termBlockCount); height < 3*termBlockCount; height++ {
+		tickets = append(tickets, drawTicket(old, &Commit{Height: height, Draws: [2]Draw(draws[height/termBlockCount-1:])}))
+	}
+	requireWithin(t, "number of tickets", len(slices.Compact(tickets)), 3, 3)
+	commit := &Commit{Height: termBlockCount, Draws: [2]Draw{draws[2], draws[2]}}
+	if drawTicket(old, commit) == tickets[0] {
+		t.Fatal("the ticket does not depend on the seed")
+	}
+	for index := range byte(255) {
+		if drawTicket(mesh.Stake{Validator: chain.Address{index}, Power: 1}, commit) < drawTicket(old, commit) {
+			t.Fatalf("new key %d outranks one that precedes the seed", index)
+		}
+	}
 }

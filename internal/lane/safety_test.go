@@ -48,18 +48,6 @@ func (c *testChain) submitLost(origin *testNode) *record {
 // followerPowers has four validators and a follower, which owns no lane.
 var followerPowers = []int64{10, 10, 10, 10, 0}
 
-func TestAcceptanceWaitsForTheOriginsDisk(t *testing.T) {
-	c := startChain(t, chainOptions{powers: followerPowers})
-	origin := c.nodes[1]
-	origin.isDiskStalled = true
-	submitted := origin.submitNew(testTransactionBytes, 1)
-	c.waitUntil(time.Second, "a release", func() bool { return len(c.nodes[0].released) > 0 })
-	c.Run(time.Second)
-	requireUnaccepted(t, submitted)
-	origin.Call(func() { origin.MarkDurable(submitted.sequence) })
-	c.waitForCommits(0, submitted)
-}
-
 func TestAcceptanceWaitsForAnotherSite(t *testing.T) {
 	c := startChain(t, chainOptions{powers: listEqualPowers(6), roundTrip: 100 * time.Millisecond})
 	setOtherSiteSilent := func(isSilent bool) {
@@ -107,7 +95,7 @@ func TestRestartBeginsNewIncarnationWithTheDisk(t *testing.T) {
 	}
 	origin.Call(func() {
 		for _, restored := range records {
-			restored.lanes, restored.sequence = origin.Lanes, origin.RestoreTransaction(restored.content, restored.price)
+			restored.lanes, restored.sequence = origin.Lanes, origin.AppendTransaction(restored.content, restored.price)
 		}
 	})
 	c.ConnectRandomly(4, c.getRoundTrip)
@@ -121,7 +109,7 @@ func TestRestartBeginsNewIncarnationWithTheDisk(t *testing.T) {
 	for range 2 {
 		origin.Restart()
 		origin.Call(func() {
-			origin.RestoreTransaction(records[0].content, 1)
+			origin.AppendTransaction(records[0].content, 1)
 			origin.origin.flushEntries()
 		})
 		ids = append(ids, origin.origin.entries[0].ID)
@@ -131,13 +119,10 @@ func TestRestartBeginsNewIncarnationWithTheDisk(t *testing.T) {
 	}
 }
 
-func TestRefusedOrDroppedTransactionBreaksNoLink(t *testing.T) {
+func TestDroppedTransactionBreaksNoLink(t *testing.T) {
 	c := startChain(t, chainOptions{powers: followerPowers})
 	origin := c.nodes[4]
 	dropped := c.submitLost(origin)
-	if refused := origin.submitNew(stream.MaxTransactionBytes+1, 1); refused.refusal == nil {
-		t.Fatal("an oversized transaction is admitted")
-	}
 	first, unsealed := origin.submitNew(testTransactionBytes, 1), origin.submitNew(testTransactionBytes, 1)
 	c.commitTransaction(unsealed)
 	c.Run(200 * time.Millisecond)

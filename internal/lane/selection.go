@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
@@ -43,24 +44,19 @@ func (t *laneTable) countActiveLanes() int {
 
 func (t *laneTable) getOwnClass() stakeClass { return getStakeClass(t.mesh.Self.Power > 0) }
 
-// findReplicaRoundTrip returns that of the nearest usable peer in another site, or mesh.Never. If no peer is in
-// another site, any peer counts.
-func (t *laneTable) findReplicaRoundTrip() time.Duration {
-	roundTrip, hasOtherSite := mesh.Never, slices.ContainsFunc(t.mesh.GetPeers(), (*mesh.Peer).IsInOtherSite)
-	for _, peer := range t.mesh.GetPeers() {
-		if peer.IsUsable() && peer.IsInOtherSite() == hasOtherSite {
-			roundTrip = min(roundTrip, peer.RoundTrip)
-		}
-	}
-	return roundTrip
-}
-
 // isStandalone reports whether the node commits without any peer, and has none for a copy.
 func (t *laneTable) isStandalone() bool {
-	return isQuorum(t.mesh.Self.Power, t.mesh.Self.TotalPower) && t.findReplicaRoundTrip() == mesh.Never
+	return isQuorum(t.mesh.Self.Power, t.mesh.Self.TotalPower) && t.sites.findReplicaRoundTrip() == mesh.Never
 }
 
-// areLanesSilent detects a cut about a second before the peers become unusable.
+// isReplicated reports whether a batch is at a node in another site, or where there is none, at any other node.
+func (t *laneTable) isReplicated(echo batch.Reference) bool {
+	remoteTip, peerTip := t.transport.GetReplicaTips(echo.Lane)
+	return echo.Sequence <= remoteTip || echo.Sequence <= peerTip && !t.sites.hasOtherSite() || t.isStandalone()
+}
+
+// areLanesSilent detects a cut about a second before the peers become unusable. A recent status shows that only
+// the owners are lost.
 func (t *laneTable) areLanesSilent() bool {
 	now, missedCount := t.mesh.Now(), 0
 	for _, view := range t.views {
@@ -72,13 +68,13 @@ func (t *laneTable) areLanesSilent() bool {
 			missedCount++
 		}
 	}
-	return missedCount >= minMissedCount
+	return missedCount >= minMissedCount && now-t.sites.heardAt >= silenceTimeout
 }
 
 // listCandidates returns the usable lanes by rank, and none if the node is cut off. Avoided lanes are omitted, unless
 // there is no other.
 func (t *laneTable) listCandidates() []candidate {
-	now, replicaRoundTrip := t.mesh.Now(), t.findReplicaRoundTrip()
+	now, replicaRoundTrip := t.mesh.Now(), t.sites.findReplicaRoundTrip()
 	if t.isStandalone() {
 		replicaRoundTrip = 0
 	} else if replicaRoundTrip == mesh.Never || t.areLanesSilent() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
@@ -26,6 +27,8 @@ const (
 	// A lane that is dropped or not followed is ignored for ignoreDuration, and a faulty one for dropTimeout.
 	ignoreDuration  = 3 * time.Second
 	maxIgnoredCount = 4096
+	// forgeryPenalty is how long the validators of an owner that has sealed a forged transaction get no lane.
+	forgeryPenalty = time.Hour
 	// maxHeightLag is the number of blocks by which the owner of an open lane can be behind.
 	maxHeightLag = 20
 	// rateTolerance is the multiple of its share at which a lane is faulty. Nodes can disagree on the share.
@@ -57,10 +60,12 @@ func computeHeartbeat(header batchHeader, entries []Entry) time.Duration {
 type laneTable struct {
 	mesh      *mesh.Mesh
 	transport batch.Transport
+	sites     *siteTracker
 	capacity  capacity
 	// views is sorted by ascending ticket.
 	views        []*laneView
 	ignoredUntil map[batch.LaneID]time.Duration
+	bannedUntil  map[chain.Address]time.Duration
 }
 
 func (t *laneTable) findView(lane batch.LaneID) *laneView {
@@ -97,10 +102,10 @@ func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 		return nil
 	}
 	claimed := candidacy{node: lane.Owner, credential: descriptor.Credential}
-	if err := claimed.updateTicket(t.mesh, t.capacity.commit.Height); err != nil {
+	if err := claimed.updateTicket(t.mesh, &t.capacity.commit); err != nil {
 		return fmt.Errorf("credential of lane %v: %w", lane, err)
 	}
-	if len(claimed.stakes) == 0 {
+	if len(claimed.stakes) == 0 || t.isBanned(claimed) {
 		return nil // Any peer can omit a credential, so the lane is not ignored.
 	}
 	competitors := slices.DeleteFunc(slices.Clone(t.views), func(view *laneView) bool {
@@ -132,7 +137,7 @@ func (t *laneTable) followLane(lane batch.LaneID, owner candidacy) {
 
 func (t *laneTable) rankLanes() {
 	for _, view := range t.views {
-		_ = view.updateTicket(t.mesh, t.capacity.commit.Height) // After an error, the lane ranks last.
+		_ = view.updateTicket(t.mesh, &t.capacity.commit) // After an error, the lane ranks last.
 	}
 	slices.SortStableFunc(t.views, func(a, b *laneView) int {
 		return cmp.Or(cmp.Compare(a.ticket, b.ticket), a.node.Compare(b.node))
@@ -142,6 +147,27 @@ func (t *laneTable) rankLanes() {
 func (t *laneTable) dropLane(lane batch.LaneID) {
 	t.transport.DropLane(lane)
 	t.ignoreLane(lane, ignoreDuration)
+}
+
+func (t *laneTable) isBanned(owner candidacy) bool {
+	return t.mesh.Now() < t.bannedUntil[owner.validator]
+}
+
+// banOwner goes by validator keys, since an owner can open a new lane, and with a new node key. It spares the node's
+// own lane, whose entries the node has checked itself.
+func (t *laneTable) banOwner(lane batch.LaneID) {
+	forger := t.findView(lane)
+	if forger == nil || lane.Owner == t.mesh.Self.ID {
+		return
+	}
+	for _, stake := range forger.stakes {
+		t.bannedUntil[stake.Validator] = t.mesh.Now() + forgeryPenalty
+	}
+	for _, view := range slices.Clone(t.views) {
+		if view == forger || t.isBanned(view.candidacy) && view.node != t.mesh.Self.ID {
+			t.dropLane(view.Lane)
+		}
+	}
 }
 
 // ignoreLane takes a lane that the transport does not follow.
@@ -155,6 +181,7 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 func (t *laneTable) expireLanes() {
 	now := t.mesh.Now()
 	maps.DeleteFunc(t.ignoredUntil, func(_ batch.LaneID, until time.Duration) bool { return until <= now })
+	maps.DeleteFunc(t.bannedUntil, func(_ chain.Address, until time.Duration) bool { return until <= now })
 	for _, view := range slices.Clone(t.views) {
 		if now-view.heardAt > dropTimeout {
 			t.dropLane(view.Lane)

@@ -53,7 +53,10 @@ type Entry struct {
 	// Height is the origin's last committed height. No block up to it holds the transactions.
 	Height int64
 	// Previous is zero if the origin had no earlier pending transaction.
-	Previous     ID
+	Previous ID
+	// Settled, unless zero, is an earlier entry of the stream up to which no transaction is pending. It releases its
+	// successor at a receiver that has joined the stream later. Only the first entry after a change carries it.
+	Settled      ID
 	Transactions [][]byte
 }
 
@@ -64,18 +67,22 @@ func (e Entry) ComputeID() ID { return ComputeID(e.AppendEncoding(make([]byte, 0
 //
 //	incarnation  8 bytes, big-endian
 //	height       uvarint
-//	count        uvarint: twice the number of transactions, plus 1 if previous follows
+//	count        uvarint: 4 times the number of transactions, plus 1 if previous follows, plus 2 if settled does
 //	previous     20 bytes, omitted if zero
+//	settled      20 bytes, omitted if zero
 //	transactions each a uvarint length and its bytes
 //
-// Below height 2^28 and 64 transactions, the header has at most 33 bytes, or 13 without a predecessor.
+// Below height 2^28 and 32 transactions, the header has at most 13 bytes besides those IDs.
 func (e Entry) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, e.Incarnation)
 	buffer = binary.AppendUvarint(buffer, uint64(e.Height))
-	if count := uint64(2 * len(e.Transactions)); e.Previous.IsZero() {
-		buffer = binary.AppendUvarint(buffer, count)
-	} else {
-		buffer = append(binary.AppendUvarint(buffer, count+1), e.Previous[:]...)
+	countOffset := len(buffer)
+	buffer = binary.AppendUvarint(buffer, uint64(4*len(e.Transactions)))
+	for index, id := range e.listLinks() {
+		if !id.IsZero() {
+			buffer[countOffset] |= 1 << index
+			buffer = append(buffer, id[:]...)
+		}
 	}
 	for _, transaction := range e.Transactions {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(transaction))), transaction...)
@@ -83,11 +90,15 @@ func (e Entry) AppendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
+func (e *Entry) listLinks() [2]*ID { return [2]*ID{&e.Previous, &e.Settled} }
+
 // ComputeSize returns the length of the encoding.
 func (e Entry) ComputeSize() int {
-	size := incarnationSize + computeUvarintSize(uint64(e.Height)) + computeUvarintSize(uint64(2*len(e.Transactions)))
-	if !e.Previous.IsZero() {
-		size += IDSize
+	size := incarnationSize + computeUvarintSize(uint64(e.Height)) + computeUvarintSize(uint64(4*len(e.Transactions)))
+	for _, id := range e.listLinks() {
+		if !id.IsZero() {
+			size += IDSize
+		}
 	}
 	for _, transaction := range e.Transactions {
 		size += computeTransactionSize(transaction)
@@ -108,12 +119,14 @@ func CutEntry(encoded []byte) (entry Entry, id ID, remainder []byte, err error) 
 	copy(incarnation[:], input.cutBytes("incarnation", incarnationSize))
 	entry.Incarnation = binary.BigEndian.Uint64(incarnation[:])
 	entry.Height = int64(input.cutUvarint("height", math.MaxInt64))
-	count := input.cutUvarint("count", 2*MaxEntryTransactions+1)
-	hasPrevious := count%2 == 1
-	if hasPrevious {
-		copy(entry.Previous[:], input.cutBytes("previous", IDSize))
+	count := input.cutUvarint("count", 4*MaxEntryTransactions+3)
+	if count&1 != 0 {
+		entry.Previous = input.cutID("previous")
 	}
-	entry.Transactions = make([][]byte, count/2)
+	if count&2 != 0 {
+		entry.Settled = input.cutID("settled")
+	}
+	entry.Transactions = make([][]byte, count/4)
 	for index := range entry.Transactions {
 		size := input.cutUvarint("transaction length", MaxTransactionBytes)
 		entry.Transactions[index] = input.cutBytes("transaction", int(size))
@@ -123,8 +136,6 @@ func CutEntry(encoded []byte) (entry Entry, id ID, remainder []byte, err error) 
 		return Entry{}, ID{}, nil, input.err
 	case len(entry.Transactions) == 0:
 		return Entry{}, ID{}, nil, fmt.Errorf("%w: it has no transaction", ErrMalformed)
-	case hasPrevious && entry.Previous.IsZero():
-		return Entry{}, ID{}, nil, fmt.Errorf("%w: previous is present and zero", ErrMalformed)
 	}
 	return entry, ComputeID(encoded[:len(encoded)-len(input.remainder)]), input.remainder, nil
 }
@@ -143,6 +154,13 @@ func (d *decoder) cutBytes(field string, size int) (value []byte) {
 		value, d.remainder = d.remainder[:size:size], d.remainder[size:]
 	}
 	return value
+}
+
+func (d *decoder) cutID(field string) (id ID) {
+	if copy(id[:], d.cutBytes(field, IDSize)); d.err == nil && id.IsZero() {
+		d.err = fmt.Errorf("%w: %s is present and zero", ErrMalformed, field)
+	}
+	return id
 }
 
 func (d *decoder) cutUvarint(field string, limit uint64) uint64 {

@@ -28,7 +28,8 @@ type pendingTransaction struct {
 
 // sealedEntry exists while one of its transactions is pending.
 type sealedEntry struct {
-	id           ID
+	// previous is the link with which the entry was sealed.
+	id, previous ID
 	sequences    []Sequence
 	pendingCount int
 	isReplicated bool
@@ -49,6 +50,8 @@ type Origin struct {
 	byID    map[ID]*list.Element
 	// firstUnreplicated is nil if every entry is replicated.
 	firstUnreplicated *list.Element
+	// settled is the last Entry.Settled that was due.
+	settled ID
 }
 
 // NewOrigin returns an empty stream. incarnation must be random.
@@ -142,6 +145,10 @@ func (o *Origin) sealEntry(transactions []*pendingTransaction, height int64) Ent
 	sealed := &sealedEntry{pendingCount: len(transactions)}
 	element := o.entries.PushBack(sealed)
 	entry := Entry{Incarnation: o.incarnation, Height: height, Previous: getPreviousID(element)}
+	sealed.previous = entry.Previous
+	if settled := getSealed(o.entries.Front()).previous; settled != o.settled {
+		entry.Settled, o.settled = settled, settled
+	}
 	for _, transaction := range transactions {
 		transaction.entry = element
 		sealed.sequences = append(sealed.sequences, transaction.sequence)

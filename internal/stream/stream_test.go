@@ -109,3 +109,16 @@ func BenchmarkReceiveEntry(b *testing.B) {
 		}
 	}
 }
+
+func TestSettledLinkReleasesStreamAtLateReceiver(t *testing.T) {
+	origin, receiver := NewOrigin(1), NewReceiver[Entry](testLimits)
+	missed, received := sealTexts(origin, "a", "b"), sealTexts(origin, "c")
+	origin.Remove(2)
+	received = append(received, sealTexts(origin, "d")...)
+	require.Zero(t, received[1].Settled, "the first transaction is still pending")
+	origin.Remove(1)
+	received = append(received, sealTexts(origin, "e", "f")...)
+	require.Equal(t, []ID{missed[1].ComputeID(), {}}, []ID{received[2].Settled, received[3].Settled})
+	require.Empty(t, addEntries(receiver, 0, received...))
+	require.Equal(t, received, receiver.MarkReleased(nil, received[2].Settled, 0))
+}

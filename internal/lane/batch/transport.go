@@ -1,10 +1,6 @@
 package batch
 
-import (
-	"time"
-
-	"github.com/haltsafe/haltsafe/internal/mesh"
-)
+import "time"
 
 // Route leads from a lane's owner back to the sender of a submission. Only the Transport reads it. It is immutable.
 type Route []byte
@@ -25,14 +21,9 @@ type Transport interface {
 	SendReply(lane LaneID, route Route, payload []byte)
 	// GetPathDelay estimates the one-way delay to the owner of lane.
 	GetPathDelay(lane LaneID) (delay time.Duration, hasRoute bool)
-	// GetRemoteTip returns the highest sequence number of lane that a node in another site is known to hold. If no
-	// peer is in another site, any peer counts.
-	GetRemoteTip(lane LaneID) uint64
-	// FindBatch returns a retained batch, or nil.
-	FindBatch(reference Reference) *Batch
-	// FetchBatch requests a batch of any lane, followed or not, first from source if that is not nil. It calls finish
-	// once, in a later event, with nil if no peer has delivered it.
-	FetchBatch(reference Reference, source *mesh.Peer, finish func(*Batch))
+	// GetReplicaTips returns the highest sequence numbers of lane that a node in another site, and that any other node,
+	// is known to hold.
+	GetReplicaTips(lane LaneID) (remoteTip, peerTip uint64)
 }
 
 // Listener receives the events of a Transport. Package lane implements it.
@@ -46,8 +37,8 @@ type Listener interface {
 	HandleBatch(received *Batch) error
 	// HandleLaneFault reports that the Transport has dropped lane, for an invalid batch or two conflicting ones.
 	HandleLaneFault(lane LaneID, reason error)
-	// HandleRemoteTip reports that GetRemoteTip has risen.
-	HandleRemoteTip(lane LaneID)
+	// HandleReplicaTips reports that a result of GetReplicaTips has risen.
+	HandleReplicaTips(lane LaneID)
 	// HandleSubmission gets a payload for the node's own lane. isStaked is set if every node on its way has power,
 	// as far as those nodes tell the truth.
 	HandleSubmission(lane LaneID, isStaked bool, route Route, payload []byte)

@@ -104,9 +104,6 @@ func (t *Trees) updateBudget(elapsed time.Duration) {
 	t.budget.load += (t.mesh.Self.Load - t.budget.load) / 3
 	allowance := refusalUplinkShare * t.mesh.Self.UplinkRate * maintenanceInterval.Seconds()
 	t.budget.refusalBytes = min(0, t.budget.refusalBytes) + allowance
-	for _, peer := range t.mesh.GetPeers() {
-		t.neighbors[peer.Index].fetchedBytes = 0
-	}
 	// Evictions are gradual, because the load and the uplink rate are estimates.
 	targetRate := max(evictionThreshold*t.computeCapacity(), t.budget.servedRate*7/8)
 	for t.budget.servedRate > targetRate {

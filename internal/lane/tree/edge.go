@@ -23,8 +23,6 @@ type neighbor struct {
 	// sourceCount is the number of this node's subscriptions at the peer.
 	sourceCount int
 	reputation
-	// fetchedBytes is the size of the batches that the peer has fetched in this maintenanceInterval.
-	fetchedBytes int
 }
 
 // edge is the state for one lane that one peer has announced.

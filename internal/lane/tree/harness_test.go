@@ -137,7 +137,7 @@ func (m *member) HandleBatch(received *batch.Batch) error {
 
 func (m *member) HandleLaneFault(lane batch.LaneID, reason error) { m.laneFaults[lane] = reason }
 
-func (m *member) HandleRemoteTip(batch.LaneID) {}
+func (m *member) HandleReplicaTips(batch.LaneID) {}
 
 func (m *member) HandleSubmission(lane batch.LaneID, _ bool, route batch.Route, payload []byte) {
 	m.SendReply(lane, route, payload)
@@ -192,7 +192,7 @@ func (c *cluster) startLanes(laneCount, bodyBytes int) {
 // startWithholding keeps the node receiving and announcing, but makes it serve no peer.
 func (m *member) startWithholding() {
 	m.interceptMessage = func(_ *mesh.Peer, message []byte) bool {
-		return message[0] == kindSubscription || message[0] == kindFetchRequest
+		return message[0] == kindSubscription
 	}
 	for _, followed := range m.lanes {
 		for _, child := range followed.edges {

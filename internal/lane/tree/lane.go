@@ -17,8 +17,9 @@ type lane struct {
 	// last is the batch with the highest sequence number, or nil. It outlasts its record.
 	last *batch.Batch
 	// records are consecutive, and end at last unless all have expired.
-	records   []*record
-	remoteTip uint64
+	records []*record
+	// remoteTip and peerTip are the results of GetReplicaTips.
+	remoteTip, peerTip uint64
 	// earlyArrivals wait for their predecessors.
 	earlyArrivals []arrival
 
@@ -74,7 +75,6 @@ func (t *Trees) appendBatch(followed *lane, appended *batch.Batch) {
 	followed.last, followed.advancedAt = appended, now
 	followed.unmeasuredBytes += len(appended.Encoded)
 	t.store.addRecord(&record{appended, now, followed})
-	t.completeFetches(appended)
 	for _, other := range followed.edges {
 		other.maySkip = false
 		if other.awaitedTip == appended.Sequence {

@@ -10,15 +10,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
-// A message starts with its kind. The second byte is an alias: the sender's number for a lane that it follows, or zero
-// in the messages of a fetch. Integers are big-endian, and a duration is 2 bytes of milliseconds.
+// A message starts with its kind. The second byte is an alias: the sender's number for a lane that it follows.
+// Integers are big-endian, and a duration is 2 bytes of milliseconds.
 const (
 	// kindAnnouncement defines the alias: lane ID, credential.
 	kindAnnouncement byte = iota
-	// kindFetchRequest: hash.
-	kindFetchRequest
-	// kindFetchResponse: hash, and the batch if the sender serves it.
-	kindFetchResponse
 	// kindWithdrawal frees the alias, and ends the lane's subscriptions in both directions.
 	kindWithdrawal
 	// kindSubscription: the sender's tip (8 bytes), isRepair (1 byte), and a duration. Unless that is zero, the receiver
@@ -41,12 +37,11 @@ const (
 
 const (
 	laneIDBytes = len(mesh.NodeID{}) + 8
-	hashBytes   = len(batch.Reference{}.Hash)
 	pathBytes   = 4
 )
 
 var minPayloadBytes = [kindCount]int{
-	kindAnnouncement: laneIDBytes, kindFetchRequest: hashBytes, kindFetchResponse: hashBytes, kindSubscription: 11,
+	kindAnnouncement: laneIDBytes, kindSubscription: 11,
 	kindBatch: pathBytes + batch.HeaderBytes, kindConflict: 2 * len(batch.Summary{}), kindSubmission: 2, kindReply: 5,
 }
 
@@ -61,14 +56,8 @@ func (t *Trees) HandleMessage(from *mesh.Peer, message []byte) error {
 			len(message), message)
 	}
 	sender, kind, alias, payload := t.neighbors[from.Index], message[0], message[1], message[2:]
-	switch kind {
-	case kindAnnouncement:
+	if kind == kindAnnouncement {
 		return t.handleAnnouncement(sender, alias, payload)
-	case kindFetchRequest:
-		t.handleFetchRequest(sender, payload)
-		return nil
-	case kindFetchResponse:
-		return t.handleFetchResponse(sender, payload)
 	}
 	source, err := sender.getEdge(alias)
 	switch {

@@ -132,9 +132,10 @@ func (t *Trees) deliverBatch(followed *lane, next arrival) {
 		t.listener.HandleLaneFault(followed.Lane, err)
 	default:
 		t.forwardBatches(followed)
-		if next.path.hasLeftSite || t.isRemote(next.source.peer) {
-			followed.remoteTip = followed.getTip()
-			t.listener.HandleRemoteTip(followed.Lane)
+		var remoteTip uint64
+		if next.path.hasLeftSite {
+			remoteTip = next.Sequence
 		}
+		t.raiseReplicaTips(followed, next.source.peer, next.Sequence, remoteTip)
 	}
 }

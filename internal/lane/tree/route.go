@@ -16,7 +16,7 @@ const (
 	routeHopBytes = 4
 	// maxRouteHopCount ends the cycles that a faulty peer can form.
 	maxRouteHopCount = 32
-	// maxQueuedBytes bounds a peer's unacknowledged bytes, above which routed messages and fetched batches are dropped.
+	// maxQueuedBytes bounds a peer's unacknowledged bytes, above which routed messages are dropped.
 	maxQueuedBytes = 2 << 20
 	// hopDelay is the estimated time that a node takes to forward a message.
 	hopDelay = time.Millisecond

@@ -4,18 +4,23 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
-// A status section is the sender's cost (a duration), and then for each lane: its alias (1 byte), hasSlot (1 byte), the
-// time since the tip arrived (a duration), the number of retained batches (2 bytes), the tip's hop count (1 byte) and
-// the tip (a uvarint).
+// A status section is the sender's cost (a duration), and then for each lane: its alias (1 byte), hasSlot plus
+// twice the remote lag (1 byte), the time since the tip arrived (a duration), the number of retained batches (2 bytes),
+// the tip's hop count (1 byte) and the tip (a uvarint). The remote lag is the number of batches that are not known to
+// be in another site, or unknownRemoteLag.
 const (
 	statusHeaderBytes = 2
 	offerFixedBytes   = 7
+	unknownRemoteLag  = 127
+	// guardedStatusDelay is how soon a sentry tells the nodes behind it of a copy in another site.
+	guardedStatusDelay = 50 * time.Millisecond
 	// maxLead bounds the absolute value of a lead.
 	maxLead = time.Second
 )
@@ -50,7 +55,8 @@ func (e *edge) isAhead() bool { return e.tip > max(e.lane.getTip(), e.expiredTip
 func (t *Trees) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
 	buffer = appendDuration(buffer, t.computeCost())
 	for _, followed := range t.lanes {
-		buffer = append(buffer, followed.alias, encodeBool(to.IsGuarded || t.hasSlot(followed)))
+		remoteLag := byte(min(followed.getTip()-followed.remoteTip, unknownRemoteLag))
+		buffer = append(buffer, followed.alias, 2*remoteLag+encodeBool(to.IsGuarded || t.hasSlot(followed)))
 		buffer = appendDuration(buffer, t.mesh.Now()-followed.advancedAt)
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(len(followed.records), math.MaxUint16)))
 		buffer = binary.AppendUvarint(append(buffer, followed.path.hopCount), followed.getTip())
@@ -64,6 +70,8 @@ func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
 	}
 	sender := t.neighbors[from.Index]
 	sender.cost = decodeDuration(section)
+	// Only a node without a peer in another site, as behind its sentries, relies on what its peers know of one.
+	isIndirect := !slices.ContainsFunc(t.mesh.GetPeers(), (*mesh.Peer).IsInOtherSite)
 	for offers := section[statusHeaderBytes:]; len(offers) > 0; {
 		tip, tipBytes := binary.Uvarint(offers[min(offerFixedBytes, len(offers)):])
 		if tipBytes <= 0 {
@@ -77,10 +85,15 @@ func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
 		if hasAdvanced {
 			source.advancedAt = t.mesh.Now()
 		}
-		source.hasSlot, source.hopCount, source.tip = offers[1] != 0, offers[6], tip
+		source.hasSlot, source.hopCount, source.tip = offers[1]%2 != 0, offers[6], tip
 		source.expiredTip = tip - min(tip, uint64(binary.BigEndian.Uint16(offers[4:])))
 		if source.lane != nil {
 			t.compareTips(source, decodeDuration(offers[2:]), hasAdvanced)
+			var remoteTip uint64
+			if remoteLag := uint64(offers[1] / 2); isIndirect && remoteLag != unknownRemoteLag {
+				remoteTip = tip - min(tip, remoteLag)
+			}
+			t.raiseReplicaTips(source.lane, sender, tip, remoteTip)
 		}
 		offers = offers[offerFixedBytes+tipBytes:]
 	}
@@ -97,28 +110,30 @@ func (t *Trees) compareTips(source *edge, tipAge time.Duration, hasAdvanced bool
 	} else if held := followed.findRecord(source.tip); held != nil && hasAdvanced {
 		source.addLead(held.storedAt - (now - tipAge))
 	}
-	if tip := min(source.tip, followed.getTip()); tip > followed.remoteTip && t.isRemote(source.peer) {
-		followed.remoteTip = tip
-		t.listener.HandleRemoteTip(followed.Lane)
-	}
 }
 
-// isRemote reports whether the batches that holder has count for GetRemoteTip.
-func (t *Trees) isRemote(holder *neighbor) bool {
+// raiseReplicaTips takes a tip that holder has, and one that it knows to be in another site.
+func (t *Trees) raiseReplicaTips(followed *lane, holder *neighbor, tip, remoteTip uint64) {
 	if holder.IsInOtherSite() {
-		return true
+		remoteTip = tip
 	}
-	for _, peer := range t.mesh.GetPeers() {
-		if peer.IsInOtherSite() {
-			return false
+	tip, remoteTip = min(tip, followed.getTip()), min(remoteTip, followed.getTip())
+	if remoteTip > followed.remoteTip {
+		for _, peer := range t.mesh.GetPeers() {
+			if peer.IsGuarded && !peer.IsInOtherSite() {
+				t.mesh.SendStatus(peer, guardedStatusDelay)
+			}
 		}
+	} else if tip <= followed.peerTip {
+		return
 	}
-	return true
+	followed.remoteTip, followed.peerTip = max(followed.remoteTip, remoteTip), max(followed.peerTip, tip)
+	t.listener.HandleReplicaTips(followed.Lane)
 }
 
-func (t *Trees) GetRemoteTip(id batch.LaneID) uint64 {
+func (t *Trees) GetReplicaTips(id batch.LaneID) (remoteTip, peerTip uint64) {
 	if followed := t.lanesByID[id]; followed != nil {
-		return followed.remoteTip
+		return followed.remoteTip, followed.peerTip
 	}
-	return 0
+	return 0, 0
 }

@@ -27,20 +27,6 @@ func encodeBatchMessage(sealed *batch.Batch) []byte {
 	return slices.Concat([]byte{kindBatch, 0}, make([]byte, pathBytes), sealed.Encoded)
 }
 
-func (m *member) waitForFetch(reference batch.Reference, source *member) (found *batch.Batch) {
-	callCount := 0
-	m.Call(func() {
-		m.FetchBatch(reference, m.Mesh.FindPeer(source.ID), func(result *batch.Batch) {
-			found = result
-			callCount++
-		})
-	})
-	if m.cluster.Run(2 * time.Second); callCount != 1 {
-		m.cluster.t.Fatalf("fetch finished %d times, expected once", callCount)
-	}
-	return found
-}
-
 func TestBoundRetention(t *testing.T) {
 	c := newLineCluster(t, 1)
 	owner := c.members[0]
@@ -50,11 +36,11 @@ func TestBoundRetention(t *testing.T) {
 		owner.extendLane(id, 1<<20)
 	}
 	c.checkInvariants()
-	if owner.FindBatch(first) != nil || owner.FindBatch(c.tips[id]) == nil {
+	if own := owner.lanesByID[id]; own.findRecord(first.Sequence) != nil || own.findRecord(c.tips[id].Sequence) == nil {
 		t.Fatal("expected MaxRetainedBytes to remove the first batch, and not the last")
 	}
-	if c.Run(RetentionPeriod + time.Second); owner.store.byteCount != 0 || len(owner.store.records) != 0 {
-		t.Fatalf("%d bytes in %d records outlast RetentionPeriod", owner.store.byteCount, len(owner.store.records))
+	if c.Run(RetentionPeriod + time.Second); owner.store.byteCount != 0 || len(owner.store.queue) != 0 {
+		t.Fatalf("%d bytes in %d records outlast RetentionPeriod", owner.store.byteCount, len(owner.store.queue))
 	}
 }
 
@@ -111,42 +97,6 @@ func TestIgnoreUnrequestedGap(t *testing.T) {
 	owner.sendRawMessage(c.members[1], encodeBatchMessage(owner.sealBatch(owner.sealBatch(first, 1).Reference, 1)))
 	if c.Run(time.Second); len(c.members[1].delivered[first.Lane]) != 1 {
 		t.Fatalf("child got %v, expected only batch 1", c.members[1].delivered[first.Lane])
-	}
-}
-
-func TestFetchBatchOfUnfollowedLane(t *testing.T) {
-	c := newGraphCluster(t, 4, [2]int{0, 1}, [2]int{0, 2}, [2]int{1, 2}, [2]int{2, 3})
-	owner, withholder, fetcher := c.members[0], c.members[1], c.members[2]
-	id := owner.openLane()
-	fetcher.laneFaults[id] = errors.New("not followed")
-	reference := owner.extendLane(id, 100)
-	withholder.startWithholding()
-	c.Run(time.Second)
-	for _, step := range [][2]*member{{fetcher, withholder}, {c.members[3], fetcher}, {owner, fetcher}} {
-		if found := step[0].waitForFetch(reference, step[1]); found == nil || found.Reference != reference {
-			t.Fatalf("%v fetched %+v from %v, expected %+v", step[0], found, step[1], reference)
-		}
-	}
-	wrongSequence, wrongHash := reference, reference
-	wrongSequence.Sequence++
-	wrongHash.Hash[0]++
-	for _, unknown := range []batch.Reference{wrongSequence, wrongHash} {
-		if found := fetcher.waitForFetch(unknown, owner); found != nil {
-			t.Fatalf("fetch of %+v returned %+v, expected nil", unknown, found.Reference)
-		}
-	}
-	c.checkInvariants()
-}
-
-func TestFetchConflictingBatch(t *testing.T) {
-	c := newLineCluster(t, 2)
-	owner, fetcher := c.members[0], c.members[1]
-	id := owner.extendLane(owner.openLane(), 1).Lane
-	c.requireDelivery(time.Second)
-	conflicting := owner.sealBatch(batch.Reference{Lane: id}, 2)
-	owner.store.addRecord(&record{Batch: conflicting, storedAt: owner.Mesh.Now()})
-	if fetcher.waitForFetch(conflicting.Reference, owner) == nil || !errors.Is(fetcher.laneFaults[id], ErrConflict) {
-		t.Fatalf("fault is %v, expected the batch and ErrConflict", fetcher.laneFaults[id])
 	}
 }
 
@@ -213,23 +163,24 @@ func TestRaiseRemoteTipOnlyForOtherSite(t *testing.T) {
 	owner, remote := c.members[0], c.members[2]
 	c.Connect(c.Nodes[0], c.Nodes[1], time.Millisecond)
 	id := owner.openLane()
-	requireRemoteTips := func(expected uint64) {
+	requireTips := func(expectedRemoteTip, expectedPeerTip uint64) {
 		t.Helper()
 		c.Run(3 * time.Second)
 		for _, m := range c.members[:2] {
-			if tip := m.GetRemoteTip(id); tip != expected {
-				t.Fatalf("%v has remote tip %d, expected %d", m, tip, expected)
+			if remoteTip, peerTip := m.GetReplicaTips(id); remoteTip != expectedRemoteTip || peerTip != expectedPeerTip {
+				t.Fatalf("%v has remote tip %d and peer tip %d, expected %d and %d", m, remoteTip, peerTip,
+					expectedRemoteTip, expectedPeerTip)
 			}
 		}
 	}
 	remote.SetSilent(true)
 	owner.extendLane(id, 1)
-	requireRemoteTips(0)
+	requireTips(0, 1)
 	remote.SetSilent(false)
-	requireRemoteTips(1)
+	requireTips(1, 1)
 	remote.Kill()
 	owner.extendLane(id, 1)
-	requireRemoteTips(2)
+	requireTips(1, 2)
 }
 
 func TestDisconnectPeerForInvalidMessage(t *testing.T) {

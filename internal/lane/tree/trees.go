@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
@@ -63,7 +62,6 @@ type Trees struct {
 	neighbors []*neighbor
 	store     store
 	budget    budget
-	fetches   []*fetch
 
 	maintenanceTimer, pacingTimer *mesh.Timer
 	maintainedAt                  time.Duration
@@ -85,7 +83,6 @@ func New(node *mesh.Mesh, listener batch.Listener) *Trees {
 
 func newUnregistered(node *mesh.Mesh, listener batch.Listener) *Trees {
 	t := &Trees{mesh: node, listener: listener, lanesByID: map[batch.LaneID]*lane{}}
-	t.store.records = map[chain.Hash]*record{}
 	t.pacingTimer = node.NewTimer(t.advanceCursors)
 	t.maintenanceTimer = node.NewTimer(t.runMaintenance)
 	t.maintenanceTimer.Reset(maintenanceInterval)

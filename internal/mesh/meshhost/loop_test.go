@@ -69,11 +69,10 @@ func (n *testNode) submitTransactions(nodeIndex int) {
 			transaction = make([]byte, stream.MaxTransactionBytes)
 		}
 		transaction[0], transaction[1] = byte(nodeIndex), byte(n.submittedCount)
-		sequence, err := n.lanes.SubmitTransaction(transaction, 0)
-		if err != nil {
+		if minPrice, err := n.lanes.GetMinPrice(); err != nil || minPrice > 0 {
 			return
 		}
-		n.lanes.MarkDurable(sequence)
+		n.lanes.AppendTransaction(transaction, 0)
 	}
 }
 

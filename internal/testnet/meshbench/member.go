@@ -37,6 +37,8 @@ type member struct {
 	// These belong to the goroutine of Run. The last of runs is the current one, unless stopCount is positive.
 	runs      []*virtual.Process
 	stopCount int
+	// missedItems were committed while the node was isolated.
+	missedItems []blockItem
 
 	// pool and host are nil while the node is stopped.
 	pool atomic.Pointer[pool]

@@ -20,8 +20,6 @@ import (
 const (
 	// verifyInterval is how long the pool collects signatures for one batch.
 	verifyInterval = 100 * time.Millisecond
-	// flushTime is how long the origin's log takes to make a transaction durable.
-	flushTime = 5 * time.Millisecond
 	// rememberedHeightCount is the age at which a receiver forgets an entry.
 	rememberedHeightCount = 8
 	transactionPrice      = 1
@@ -50,9 +48,9 @@ type pool struct {
 	released []lane.Entry
 
 	// checked holds the transactions that were charged, or that uncheckedCount includes.
-	checked                chain.Bitmap
-	uncheckedCount         int
-	checkTimer, flushTimer *mesh.Timer
+	checked        chain.Bitmap
+	uncheckedCount int
+	checkTimer     *mesh.Timer
 	// acceptedCount is the length of the accepted prefix of submissions.
 	acceptedCount int
 }
@@ -60,20 +58,14 @@ type pool struct {
 func newPool(node *member, loop *meshhost.Loop) *pool {
 	p := &pool{member: node, loop: loop, receiver: stream.NewReceiver[lane.Entry](receiverLimits)}
 	p.checkTimer = loop.Mesh.NewTimer(func() { p.startCheck(func() {}) })
-	p.flushTimer = loop.Mesh.NewTimer(func() {
-		if len(p.submissions) > 0 {
-			p.service.MarkDurable(p.submissions[len(p.submissions)-1].sequence)
-		}
-	})
 	return p
 }
 
 func (p *pool) restoreSubmissions() {
 	p.submissions = slices.DeleteFunc(p.submissions, p.isCommitted)
 	for index := range p.submissions {
-		p.submissions[index].sequence = p.service.RestoreTransaction(p.submissions[index].transaction, transactionPrice)
+		p.submissions[index].sequence = p.service.AppendTransaction(p.submissions[index].transaction, transactionPrice)
 	}
-	p.flushTimer.Reset(0)
 	p.applyBlock(p.ledger.height.Load(), nil)
 }
 
@@ -102,20 +94,21 @@ func (p *pool) startCheck(finish func()) {
 	}, finish)
 }
 
-// offerTransactions takes what the node's clients send in one tick.
+// offerTransactions takes what the node's clients send in one tick. A refusal precedes the checks.
 func (p *pool) offerTransactions(transactions [][]byte) {
+	if minPrice, err := p.service.GetMinPrice(); err != nil || transactionPrice < minPrice {
+		for _, transaction := range transactions {
+			p.ledger.records[decodeNumber(transaction)].isRefused.Store(true)
+		}
+		return
+	}
 	p.queueChecks(transactions)
 	p.startCheck(func() {
 		for _, transaction := range transactions {
 			number := decodeNumber(transaction)
 			p.ledger.records[number].previous = p.lastNumber
-			sequence, err := p.service.SubmitTransaction(transaction, transactionPrice)
-			if err != nil {
-				p.ledger.records[number].isRefused.Store(true)
-				continue
-			}
+			sequence := p.service.AppendTransaction(transaction, transactionPrice)
 			p.submissions, p.lastNumber = append(p.submissions, submission{transaction, sequence}), number
-			p.flushTimer.FireWithin(flushTime)
 		}
 	})
 }
@@ -141,6 +134,9 @@ func (p *pool) CheckEntries(entries []lane.Entry, finish func([]lane.Verdict)) {
 func (p *pool) DeliverEntries(_ batch.Reference, entries []lane.Entry) {
 	virtual.Charge(virtual.LaneEntry, len(entries))
 	for _, entry := range entries {
+		if !entry.Settled.IsZero() {
+			p.released = p.receiver.MarkReleased(p.released, entry.Settled, p.height)
+		}
 		link := stream.Link{ID: entry.ID, Previous: entry.Previous}
 		p.released = p.receiver.Add(p.released, link, entry, len(entry.Encoded), p.height)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -148,18 +149,34 @@ func (b *bench) runScenario(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
-// commitBlock tells every running node, even one that is cut off. The chain halts without a running quorum.
+// commitBlock tells the running nodes that have an uncut link to a leader: a node with such links to a quorum. The
+// chain halts without one.
 func (b *bench) commitBlock() {
-	var runningWeight int64
+	isLinked := func(first, second *member) bool {
+		isCut, _ := b.network.Table.GetLinkState(first.Index, second.Index)
+		return !isCut && first.stopCount == 0 && second.stopCount == 0
+	}
+	leaders := slices.DeleteFunc(slices.Clone(b.members), func(node *member) bool {
+		var weight int64
+		for _, other := range b.members {
+			if isLinked(other, node) {
+				weight += other.weight
+			}
+		}
+		return !b.ledger.hasQuorum(weight)
+	})
+	if len(leaders) == 0 {
+		return
+	}
+	height, block := b.ledger.commitBlock()
 	for _, node := range b.members {
 		if node.stopCount == 0 {
-			runningWeight += node.weight
+			node.missedItems = append(node.missedItems, block...)
 		}
-	}
-	if b.ledger.hasQuorum(runningWeight) {
-		height, block := b.ledger.commitBlock()
-		for _, node := range b.members {
-			node.postEvent(func(current *pool) { current.applyBlock(height, block) })
+		items := node.missedItems
+		if slices.ContainsFunc(leaders, func(leader *member) bool { return isLinked(leader, node) }) {
+			node.postEvent(func(current *pool) { current.applyBlock(height, items) })
+			node.missedItems = nil
 		}
 	}
 }
