@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Mesh is one node's state. Its driver calls SetTime, then any number of events, and then Flush.
@@ -56,6 +58,9 @@ func (m *Mesh) notifyProtocols(notify func(Protocol, *Peer), peer *Peer) {
 // Now returns the time of the current event, since the start of this node. Nodes share no clock.
 func (m *Mesh) Now() time.Duration { return m.now }
 
+// GetClock returns Now in the form that a rate.Limiter takes.
+func (m *Mesh) GetClock() time.Time { return time.Unix(0, int64(m.now)) }
+
 // GetPeers returns the peers in the order of their connection. Do not modify or keep the slice.
 func (m *Mesh) GetPeers() []*Peer { return m.peers }
 
@@ -82,6 +87,7 @@ func (m *Mesh) SetTime(now time.Duration) {
 func (m *Mesh) AddPeer(link Link) {
 	m.RemovePeer(link.ID)
 	peer := &Peer{Link: link, mesh: m, flushAt: Never, statusAt: m.now}
+	peer.frameLimiter = rate.NewLimiter(MaxFramesPerSecond, MaxFrameBurst)
 	for slices.ContainsFunc(m.peers, func(other *Peer) bool { return other.Index == peer.Index }) {
 		peer.Index++
 	}

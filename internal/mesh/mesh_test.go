@@ -125,6 +125,26 @@ func TestPeerBeyondBacklogLimitIsDisconnected(t *testing.T) {
 	}
 }
 
+func TestPeerBeyondMessageRateIsDisconnected(t *testing.T) {
+	network, sender, _ := connectPair()
+	sendForSeconds := func(seconds, messagesPerSecond int) {
+		for range seconds {
+			sender.Call(func() {
+				for count := 0; count < messagesPerSecond && sender.peer != nil; count++ {
+					sender.sendMessage(0, 0)
+				}
+			})
+			network.Run(time.Second)
+		}
+	}
+	if sendForSeconds(20, mesh.MaxFramesPerSecond*9/10); len(network.Closures) > 0 {
+		t.Fatalf("a peer within the limit caused closures %v", network.Closures)
+	}
+	if sendForSeconds(20, 2*mesh.MaxFramesPerSecond); len(network.Closures) != 1 {
+		t.Fatalf("a peer at twice the limit caused closures %v, expected one", network.Closures)
+	}
+}
+
 func TestUsabilityFollowsAnnouncedInterval(t *testing.T) {
 	network, sender, receiver := connectPair()
 	sender.Call(func() {
@@ -167,7 +187,8 @@ func TestTimersFireInDeadlineOrder(t *testing.T) {
 func TestMalformedPacketDisconnects(t *testing.T) {
 	for packet, expectedReason := range map[string]string{
 		"\x00":                                 "truncated",
-		"\x00\x00\x00\x01":                     "acknowledges 1 bytes of 0",
+		"\x00\x00\x00\x00":                     "truncated",
+		"\x00\x00\x00\x01\x00":                 "acknowledges 1 bytes of 0",
 		"\x00\x00\x00\x00\x01":                 "truncated",
 		"\x00\x00\x00\x00\x01\x02a":            "truncated",
 		"\x00\x00\x00\x00\x63\x00":             "protocol 99",

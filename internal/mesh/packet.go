@@ -117,7 +117,7 @@ func (m *Mesh) HandlePacket(from NodeID, packet []byte) {
 }
 
 func (m *Mesh) dispatchPacket(from *Peer, packet []byte) error {
-	if len(packet) < packetHeaderBytes {
+	if len(packet) <= packetHeaderBytes {
 		return errTruncated
 	}
 	acknowledgedBytes := int(binary.BigEndian.Uint32(packet))
@@ -129,6 +129,8 @@ func (m *Mesh) dispatchPacket(from *Peer, packet []byte) error {
 		protocol, message, remainder, err := cutFrame(frames)
 		switch {
 		case err != nil:
+		case !from.frameLimiter.AllowN(m.GetClock(), 1):
+			err = fmt.Errorf("peer sends over %d messages a second, beyond a burst of %d", MaxFramesPerSecond, MaxFrameBurst)
 		case protocol == protocolStatus:
 			err = m.handleStatus(from, message)
 		case m.protocols[protocol] == nil:

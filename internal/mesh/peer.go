@@ -1,6 +1,10 @@
 package mesh
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
 
 const (
 	// WindowBytes bounds the bytes that a peer has not acknowledged, for senders that ask HasWindow. It allows 2 MB/s
@@ -10,6 +14,10 @@ const (
 	MaxMessageBytes = 2 << 20
 	// MaxUnacknowledgedBytes bounds those bytes for all senders. A peer that falls further behind is disconnected.
 	MaxUnacknowledgedBytes = 8 << 20
+	// MaxFramesPerSecond and MaxFrameBurst bound the messages and statuses of a peer. One that sends more is
+	// disconnected. The burst covers what a correct peer has queued during a cut that the connection survives.
+	MaxFramesPerSecond = 2000
+	MaxFrameBurst      = 20_000
 	// maxSiteRoundTrip separates the peers in this node's site from the others.
 	maxSiteRoundTrip = 4 * time.Millisecond
 	// silenceMargin is how long a peer stays usable after its next status was due.
@@ -24,9 +32,10 @@ type Peer struct {
 	// Load is the peer's Self.Load, as of its last status.
 	Load float64
 
-	mesh        *Mesh
-	isClosed    bool
-	usableUntil time.Duration
+	mesh         *Mesh
+	isClosed     bool
+	usableUntil  time.Duration
+	frameLimiter *rate.Limiter
 	// statusInterval is the one that the peer has announced, or zero before its first status.
 	statusInterval time.Duration
 

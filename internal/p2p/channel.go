@@ -52,13 +52,19 @@ type Counters struct {
 type registration struct {
 	Limits
 	channel Channel
-	handler Handler
+	handler func(from *Peer, payload []byte) error
 
 	messagesSent, messagesReceived, bytesSent, bytesReceived, dropped atomic.Uint64
 }
 
 // Register installs the handler of a channel from 1 to 31. It must precede Run.
 func (h *Host) Register(channel Channel, limits Limits, handler Handler) {
+	h.RegisterPerConnection(channel, limits, func(from *Peer, payload []byte) error { return handler(from.ID, payload) })
+}
+
+// RegisterPerConnection is Register for a protocol that keeps state for each connection. A message can still arrive
+// after its connection was replaced, which Peer.IsSameConnection shows. handler must not modify from.
+func (h *Host) RegisterPerConnection(channel Channel, limits Limits, handler func(from *Peer, payload []byte) error) {
 	if channel >= channelCount || h.channels[channel] != nil {
 		panic(fmt.Sprintf("p2p channel %d is already registered or above %d", channel, channelCount-1))
 	}

@@ -161,7 +161,7 @@ func (c *connection) deliver(entry *registration, payload []byte) error {
 	if entry.channel == controlChannel {
 		return c.handleControl(payload)
 	}
-	return entry.handler(c.ID, payload)
+	return entry.handler(&c.Peer, payload)
 }
 
 // writeMessages returns when the connection has ended and its last messages are written.

@@ -9,8 +9,12 @@ var errQueueFull = errors.New("the send queue is full")
 // nothing is sent, even if the node has connected again.
 func (h *Host) SendOrClose(peer Peer, channel Channel, payload []byte) {
 	conn := h.getConnection(peer.ID)
-	isCurrent := conn != nil && conn.ConnectedAt.Equal(peer.ConnectedAt) && conn.Outbound == peer.Outbound
-	if isCurrent && !conn.send(h.channels[channel], payload) {
+	if conn != nil && conn.IsSameConnection(peer) && !conn.send(h.channels[channel], payload) {
 		conn.close(errQueueFull)
 	}
+}
+
+// IsSameConnection reports whether two descriptions of one node are of one connection.
+func (p *Peer) IsSameConnection(other Peer) bool {
+	return p.ConnectedAt.Equal(other.ConnectedAt) && p.Outbound == other.Outbound
 }

@@ -82,8 +82,8 @@ func (f *Feeds) MarkUseful(from *mesh.Peer, id mesh.ProtocolID, itemCount int) {
 	}
 	state := f.peers[from.Index]
 	state.score += float64(itemCount)
-	if gap := &state.gaps[f.findTopic(id)]; gap.failureCount > 0 {
-		gap.failureCount, gap.retryAt = 0, 0
+	if gap := &state.gaps[f.findTopic(id)]; f.mesh.Now() < gap.answeredBy {
+		gap.failureCount, gap.retryAt, gap.answeredBy = 0, 0, 0
 		f.replaceSource(from)
 	}
 }

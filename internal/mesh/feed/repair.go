@@ -27,6 +27,8 @@ type gap struct {
 	// failureCount counts the requests since the peer's last useful item, and retryAt follows from it.
 	failureCount int
 	retryAt      time.Duration
+	// Until answeredBy, a useful item counts as the answer to the last request.
+	answeredBy time.Duration
 }
 
 // registration passes a topic's statuses through the feeds.
@@ -84,6 +86,7 @@ func (f *Feeds) repairTopic(topic *registration) {
 		f.sendRequest(source, topic)
 		topic.requestableAt = now + min(source.RoundTrip, maxAnswerRoundTrip) + answerMargin
 		sourceGap.inventory, sourceGap.retryAt = nil, now+repairDelay<<min(sourceGap.failureCount, maxBackoffDoublings)
+		sourceGap.answeredBy = topic.requestableAt + repairDelay
 		sourceGap.failureCount++
 	}
 }

@@ -40,6 +40,8 @@ type Loop struct {
 	startedAt time.Time
 	events    queue
 	jobs      queue
+	// stopped is closed once no event will run.
+	stopped chan struct{}
 
 	// These belong to the loop.
 	validators  *chain.ValidatorSet
@@ -55,7 +57,7 @@ type Loop struct {
 func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
 	loop := &Loop{
 		host: host, startedAt: time.Now(), events: newQueue(), jobs: newQueue(), validators: validators,
-		connections: map[mesh.NodeID]p2p.Peer{}, sampledCPU: readCPUTime(),
+		connections: map[mesh.NodeID]p2p.Peer{}, sampledCPU: readCPUTime(), stopped: make(chan struct{}),
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -69,10 +71,10 @@ func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
 	host.OnPeerChange(func(peer p2p.Peer, isConnected bool) {
 		loop.Post(func() { loop.handlePeerChange(peer, isConnected) })
 	})
-	host.Register(packetChannel, p2p.Limits{
+	host.RegisterPerConnection(packetChannel, p2p.Limits{
 		Name: "mesh", Priority: p2p.PriorityNormal, MaxMessageBytes: maxBacklogBytes, MaxQueueBytes: maxBacklogBytes,
 	}, loop.receivePacket)
-	host.Register(urgentChannel, p2p.Limits{
+	host.RegisterPerConnection(urgentChannel, p2p.Limits{
 		Name: "mesh_urgent", Priority: p2p.PriorityHigh, MaxMessageBytes: maxBacklogBytes, MaxQueueBytes: maxBacklogBytes,
 	}, loop.receivePacket)
 	return loop
@@ -80,6 +82,19 @@ func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
 
 // Post runs event in the loop, after all that were posted before. It never blocks, so callers bound their events.
 func (l *Loop) Post(event func()) { l.events.push(event, p2p.ID{}, 0) }
+
+// Call is Post, and returns once event has run or the loop has stopped. The loop itself must not call it.
+func (l *Loop) Call(event func()) {
+	finished := make(chan struct{})
+	l.Post(func() {
+		event()
+		close(finished)
+	})
+	select {
+	case <-finished:
+	case <-l.stopped:
+	}
+}
 
 // SetValidators replaces the set from which the total power is read.
 func (l *Loop) SetValidators(validators *chain.ValidatorSet) {
@@ -90,6 +105,7 @@ func (l *Loop) SetValidators(validators *chain.ValidatorSet) {
 func (l *Loop) Run(ctx context.Context) {
 	var worker sync.WaitGroup
 	defer worker.Wait()
+	defer close(l.stopped)
 	worker.Go(func() {
 		for l.jobs.waitForCalls(ctx, nil) {
 			l.jobs.runCalls()
@@ -107,9 +123,13 @@ func (l *Loop) Run(ctx context.Context) {
 	}
 }
 
-func (l *Loop) receivePacket(from p2p.ID, packet []byte) error {
-	event := func() { l.Mesh.HandlePacket(mesh.NodeID(from), packet) }
-	if backlogBytes := l.events.push(event, from, len(packet)+eventOverheadBytes); backlogBytes > maxBacklogBytes {
+func (l *Loop) receivePacket(from *p2p.Peer, packet []byte) error {
+	event := func() {
+		if id := mesh.NodeID(from.ID); from.IsSameConnection(l.connections[id]) {
+			l.Mesh.HandlePacket(id, packet)
+		}
+	}
+	if backlogBytes := l.events.push(event, from.ID, len(packet)+eventOverheadBytes); backlogBytes > maxBacklogBytes {
 		return fmt.Errorf("%d received bytes are unhandled, limit is %d", backlogBytes, maxBacklogBytes)
 	}
 	return nil
