@@ -35,16 +35,11 @@ func (s *Store) ListMissingVotes(inventory Inventory) (groups []*chain.VoteGroup
 		return []*chain.VoteGroup{s.Validators.TrimToQuorum(s.commit.listVerified())}
 	}
 	// The precommits and skips of the last ended round take the peer past every round before it.
-	lastEnded := int32(-1)
-	for _, round := range s.rounds {
-		if round.ended.isMet {
-			lastEnded = max(lastEnded, round.number)
-		}
-	}
+	lastEnded := s.findLastEndedRound()
 	for _, round := range s.listRounds() {
 		for _, tally := range round.tallies {
-			endsRound := round.number == lastEnded && round.number >= inventory.Round && round.ended.matches(tally.Message)
-			isNeeded := endsRound || isUseful(tally.Message, tally.quorum.isMet, max(inventory.Round, lastEnded+1))
+			isNeeded := endsRound(tally.Message, lastEnded) && round.number >= inventory.Round ||
+				isUseful(tally.Message, tally.quorum.isMet, max(inventory.Round, lastEnded+1))
 			if missing := tally.verified.Without(inventory.Signers[tally.Message]); isNeeded && missing.Count() > 0 {
 				groups = append(groups, tally.selectVerified(missing))
 			}
