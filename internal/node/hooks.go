@@ -1,8 +1,11 @@
 package node
 
 import (
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 )
 
@@ -16,6 +19,16 @@ type Hooks struct {
 	EditRecovery func(payload []byte) []byte
 	Gossip       gossip.Hooks
 	Signer       client.Hooks
+	// IsWithheld becomes mesh.Mesh.IsWithheld.
+	IsWithheld func(protocol mesh.ProtocolID, header []byte) bool
 	// OnStart is called once, before any component runs.
-	OnStart func(*gossip.Gossip, *execution.Executor)
+	OnStart func(DirectSender, *execution.Executor)
+}
+
+// DirectSender lets a test network send what the node itself would not. It is a *meshnet.Network or a *gossip.Gossip.
+type DirectSender interface {
+	ListPeers() []p2p.ID
+	// SendVotesTo sends votes to one peer as this node's own, without storing them.
+	SendVotesTo(peer p2p.ID, group *chain.VoteGroup)
+	SendRecovery(to chain.Address, payload []byte)
 }

@@ -42,9 +42,7 @@ func (n *node) openNetwork() error {
 
 func (n *node) openMesh() {
 	n.mesh = meshnet.New(n.host, meshnet.Options{
-		State: n.executor.State(), Handler: gossipHandler{n}, Logger: n.env.Logger,
-
-		Votes: meshnet.VoteOptions{},
+		State: n.executor.State(), Handler: gossipHandler{n}, Logger: n.env.Logger, IsWithheld: n.hooks.IsWithheld,
 
 		Blocks: meshnet.BlockOptions{},
 

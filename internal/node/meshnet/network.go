@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/mesh/feed"
 	"github.com/haltsafe/haltsafe/internal/mesh/meshhost"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -28,8 +29,8 @@ type Options struct {
 	State   *chain.State
 	Handler Handler
 	Logger  *slog.Logger
-
-	Votes VoteOptions
+	// IsWithheld becomes mesh.Mesh.IsWithheld.
+	IsWithheld func(protocol mesh.ProtocolID, header []byte) bool
 
 	Blocks BlockOptions
 
@@ -71,6 +72,7 @@ func New(host *p2p.Host, options Options) *Network {
 		options: options, host: host, loop: meshhost.New(host, options.State.ChainID, options.State.Validators),
 		callbacks: newCallbackQueue(),
 	}
+	n.loop.Mesh.IsWithheld = options.IsWithheld
 	n.feeds = feed.New(n.loop.Mesh)
 	n.votes = newVotes(n)
 	n.blocks = newBlocks(n)
@@ -86,6 +88,14 @@ func (n *Network) Run(ctx context.Context) error {
 	tasks.Go(func() error { return n.callbacks.run(ctx) })
 	n.loop.Run(ctx)
 	return tasks.Wait()
+}
+
+// ListPeers returns the connected peers.
+func (n *Network) ListPeers() (ids []p2p.ID) {
+	for _, peer := range n.host.Peers() {
+		ids = append(ids, peer.ID)
+	}
+	return ids
 }
 
 // SetState moves to the height after state, unless the network is there. lastCommit is nil at genesis.

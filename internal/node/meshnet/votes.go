@@ -14,9 +14,6 @@ type VoteHandler interface {
 	OnPeerHeight(peer p2p.ID, height int64)
 }
 
-// VoteOptions configures the protocol for votes.
-type VoteOptions struct{}
-
 type votes struct {
 	network *Network
 	// protocol belongs to the loop.

@@ -11,11 +11,14 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/lane/tree"
+	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+	"github.com/haltsafe/haltsafe/internal/votefeed"
 )
 
 const tickInterval = 20 * time.Millisecond
@@ -35,7 +38,7 @@ type Config struct {
 type adversary struct {
 	Config
 	// These are set before any component of the node runs.
-	gossip   *gossip.Gossip
+	network  node.DirectSender
 	executor *execution.Executor
 
 	invalidBlockCount atomic.Int64
@@ -48,13 +51,14 @@ func NewHooks(ctx context.Context, config Config) node.Hooks {
 	return node.Hooks{
 		EditTransactions: a.editTransactions,
 		EditRecovery:     a.falsifyAttestation,
+		IsWithheld:       a.isWithheld,
 		Signer:           client.Hooks{EditFrame: a.forgeProofs},
 		Gossip: gossip.Hooks{
 			DropMessage: a.dropMessage, EditShards: a.corruptParity, EditChunk: a.corruptChunk,
 			ClaimsAllReachable: func() bool { return a.countIfActive(scenario.FalseReachability) },
 		},
-		OnStart: func(peers *gossip.Gossip, executor *execution.Executor) {
-			a.gossip = peers
+		OnStart: func(network node.DirectSender, executor *execution.Executor) {
+			a.network = network
 			a.executor = executor
 			go a.run(ctx)
 		},
@@ -84,6 +88,20 @@ func (a *adversary) countIfActive(behavior scenario.Behavior) bool {
 // dropMessage keeps the node's votes and heartbeats, so that it never looks absent.
 func (a *adversary) dropMessage(kind gossip.MessageKind) bool {
 	return kind != gossip.KindOwnVote && kind != gossip.KindOther && a.countIfActive(scenario.Withhold)
+}
+
+// isWithheld is dropMessage for the mesh. The node's statuses go on announcing what it withholds.
+func (a *adversary) isWithheld(protocol mesh.ProtocolID, header []byte) bool {
+	var isAffected bool
+	switch protocol {
+	case mesh.ProtocolTrees:
+		isAffected = tree.IsRelayedData(header)
+	case mesh.ProtocolVotes:
+		isAffected = header[0] == votefeed.KindForwarded
+	case mesh.ProtocolRecipes:
+		isAffected = true
+	}
+	return isAffected && a.countIfActive(scenario.Withhold)
 }
 
 // corruptParity makes the last shard inconsistent with the others, under a parts hash that matches.

@@ -33,7 +33,7 @@ func (e *equivocator) handleTick() {
 		return
 	}
 	e.nextSendTime = time.Now().Add(resendInterval)
-	state, peers := e.executor.State(), e.gossip.ListPeers()
+	state, peers := e.executor.State(), e.network.ListPeers()
 	validatorIndex, isValidator := state.Validators.IndexOf(e.PublicKey.Address())
 	if !isValidator || len(peers) < sideCount {
 		return
@@ -47,16 +47,16 @@ func (e *equivocator) handleTick() {
 func (e *equivocator) sendMessages(state *chain.State, validatorIndex, side int, recipients []p2p.ID) {
 	id, parts := e.buildEmptyBlock(state, state.LastBlockID.Timestamp().Add(time.Duration(1+side)))
 	position := chain.Position{Height: state.Height + 1, Step: chain.StepProposal}
-	if state.Validators.ProposerAt(0) == validatorIndex {
+	if relays, isGossip := e.network.(*gossip.Gossip); isGossip && state.Validators.ProposerAt(0) == validatorIndex {
 		proposal := e.signMessage(state, chain.Message{Position: position, Block: id, POLRound: -1})
 		for _, peer := range recipients {
-			e.gossip.SendProposalTo(peer, proposal, parts)
+			relays.SendProposalTo(peer, proposal, parts)
 		}
 	}
 	for _, position.Step = range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
 		votes := chain.NewVoteGroup(validatorIndex, e.signMessage(state, chain.Message{Position: position, Block: id}))
 		for _, peer := range recipients {
-			e.gossip.SendVotesTo(peer, votes)
+			e.network.SendVotesTo(peer, votes)
 		}
 	}
 }
