@@ -70,7 +70,7 @@ func (a *adversary) echoVote(author *validator, message chain.Message) {
 	if a.markOnce(message) {
 		percent = drawElement(world.scheduler, []int{0, 30, 70, 100})
 	}
-	a.sendVote(message, func(node *nodeProcess) bool { return node.validator == author || world.drawPercent(percent) })
+	a.sendVote(message, func(node *nodeProcess) bool { return node.serves(author) || world.drawPercent(percent) })
 }
 
 // attackRound acts when the first honest node enters a round.
@@ -127,8 +127,9 @@ func (a *adversary) handleRecovery(payload []byte) {
 	}
 	if challenge := wire.GetChallenge(); challenge != nil && !a.isSilent {
 		answer := forgery.NewFalseAnswer(state, proof.HashChallenge(wire.Height, challenge), validator.privateKey)
-		world.sendRecovery(&a.host, validator.address, session.Recovery{
-			To: chain.Address(challenge.Collector), Payload: answer,
+		world.sendRecovery(&a.host, []chain.Address{validator.address}, session.GroupRecovery{
+			From: validator.address,
+			To:   chain.Address(challenge.Collector), Payload: answer,
 		})
 	}
 }
@@ -138,7 +139,7 @@ func (a *adversary) floodChallenges() {
 	world, address := a.world, a.validator.address
 	if !a.isSilent {
 		challenge := forgery.NewChallenge(world.ledger.getLatestState(), address, world.random)
-		world.sendRecovery(&a.host, address, session.Recovery{Payload: challenge})
+		world.sendRecovery(&a.host, []chain.Address{address}, session.GroupRecovery{From: address, Payload: challenge})
 	}
 	world.schedule(100*time.Millisecond, a.floodChallenges)
 }

@@ -54,12 +54,11 @@ func (w *world) startClusterClone(cluster *cluster, moment time.Duration) []*rep
 	for _, clone := range clones {
 		clone.start()
 	}
-	for _, validator := range cluster.validators {
-		node := w.addNode(validator, fmt.Sprintf("%s-clone%d", validator.name, len(w.processes)), clones[0].site,
-			clones)
+	for _, served := range w.groupByNode(cluster.validators) {
+		node := w.addNode(served, fmt.Sprintf("%s-clone%d", served[0].name, len(w.processes)), clones[0].site, clones)
 		node.isClone = true
 		node.isStandby = w.drawPercent(50)
-		node.disk = validator.nodes[0].diskHistory.getAt(moment)
+		node.disk = served[0].nodes[0].diskHistory.getAt(moment)
 		node.start()
 	}
 	return clones

@@ -36,7 +36,7 @@ func (n *nodeProcess) connectLater(endpoint int, delay time.Duration) {
 		opened := &connection{id: replication.ConnectionID(world.lastID), node: n, endpoint: endpoint, process: process}
 		n.connections[endpoint] = opened
 		process.connections = append(process.connections, opened)
-		n.session.HandleConnected(n.getUptime(), endpoint)
+		n.session.HandleConnected(n.getUptime(), endpoint, n.listKeys())
 		n.session.HandleRoundTrip(endpoint, time.Duration(roundTripMs[n.site][process.site])*time.Millisecond)
 		n.flush()
 	})

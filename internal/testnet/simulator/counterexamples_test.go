@@ -40,8 +40,8 @@ func (w *world) isolate(validators ...*validator) {
 // that commit. outsider sees nothing of the round, and neither does any standby.
 func (w *world) commitAtOneNode(t *testing.T, height int64, decider, outsider *validator) {
 	w.isWithheld = func(to *nodeProcess, message chain.Message) bool {
-		return to.validator == outsider || to.isStandby ||
-			(message.Step == chain.StepPrecommit && to.validator != decider) || message.Height > height
+		return to.serves(outsider) || to.isStandby ||
+			(message.Step == chain.StepPrecommit && !to.serves(decider)) || message.Height > height
 	}
 	w.waitUntil(t, "a commit", func() bool { return w.ledger.getHeight() == height })
 	w.isolate(decider)
@@ -146,7 +146,7 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 			ahead, lost := proposers[2], proposers[3]
 			world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
 				return message.Step == chain.StepProposal ||
-					(message.Step == chain.StepPrecommit && to.validator != ahead) || message.Round > 0
+					(message.Step == chain.StepPrecommit && !to.serves(ahead)) || message.Round > 0
 			}
 			world.waitUntil(t, "a vote in the next round", hasSigned(ahead, height, 1, chain.StepPrevote))
 			losePower(world, lost)
@@ -162,7 +162,7 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 			world.isolate(lagging)
 			world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
 				return message.Step == chain.StepProposal ||
-					(message.Step == chain.StepPrecommit && to.validator != ahead) || message.Round > 0
+					(message.Step == chain.StepPrecommit && !to.serves(ahead)) || message.Round > 0
 			}
 			world.waitUntil(t, "a vote in the next round", hasSigned(ahead, height, 1, chain.StepPrevote))
 			require.False(t, hasSigned(lagging, height, 0, chain.StepPrecommit)())
@@ -178,9 +178,9 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 			world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
 				switch {
 				case message.Step == chain.StepProposal:
-					return message.Round == 0 && to.validator == second
+					return message.Round == 0 && to.serves(second)
 				case message.Step == chain.StepPrevote && !message.Block.IsNil():
-					return to.validator != proposers[min(message.Round, 1)]
+					return !to.serves(proposers[min(message.Round, 1)])
 				}
 				return false
 			}
@@ -200,7 +200,7 @@ func TestCounterexample09OnlyVisibleRestoreDoubtsLock(t *testing.T) {
 		moment := world.now
 		world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
 			return message.Round == 0 && !message.Block.IsNil() &&
-				(to.validator == proposers[1] || message.Step == chain.StepPrecommit)
+				(to.serves(proposers[1]) || message.Step == chain.StepPrecommit)
 		}
 		world.waitUntil(t, "a quorum of precommits", func() bool { return !world.checker.committable[height].IsNil() })
 		locked := world.checker.committable[height]

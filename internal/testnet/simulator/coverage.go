@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
 
 // counter counts a fault or a protocol path. A sweep in which one stays zero has tested less than it claims.
@@ -30,6 +31,7 @@ const (
 	counterFalseAttestations
 	counterValidatorSetChanges
 	counterForgedFrames
+	counterKeyRemovals
 
 	counterLaterRoundCommits
 	counterRoundSkips
@@ -92,6 +94,7 @@ var counterNames = [counterCount]string{
 	counterHandovers:           "halt_handovers",
 	counterReturnMigrations:    "return_migrations",
 	counterForgedFrames:        "forged_frames",
+	counterKeyRemovals:         "key_removals",
 	counterVetoes:              "vetoes",
 	counterIntendedWaits:       "intended_waits",
 	counterDeferredCommits:     "deferred_commits",
@@ -151,10 +154,11 @@ func (w *world) observeSignResult(node *nodeProcess, result protocol.SignResult)
 	}
 }
 
-func (w *world) observeRecord(node *nodeProcess, record *protocol.Record) {
-	w.tracef(node.name, "reads back %v with %d votes", record.ProtectionState, len(record.Issued))
+func (w *world) observeRecord(node *nodeProcess, record session.KeyRecord) {
+	w.tracef(node.name, "reads back %v with %d votes for %s", record.ProtectionState, len(record.Issued),
+		w.validatorsByKey[record.Key].name)
 	if record.Lock.Height == node.driver.GetConsensusStatus().Height &&
-		record.Lock.Round > node.driver.GetKeyStatus(node.validator.publicKey).LockedRound {
+		record.Lock.Round > node.driver.GetKeyStatus(record.Key).LockedRound {
 		w.count(counterLocksAdopted)
 	}
 }

@@ -66,10 +66,13 @@ func (w *world) injectFaults(duration time.Duration, kinds []func(*faultInjector
 	w.heal()
 }
 
-func (s *scheduler) drawFaultKinds() []func(*faultInjector) {
+func (w *world) drawFaultKinds() []func(*faultInjector) {
 	var kinds []func(*faultInjector)
-	for range 2 + s.random.IntN(8) {
-		kinds = append(kinds, drawElement(s, faultKinds))
+	for range 2 + w.random.IntN(8) {
+		kinds = append(kinds, drawElement(w.scheduler, faultKinds))
+	}
+	if w.sharesNodes && w.drawPercent(50) {
+		kinds = append(kinds, (*faultInjector).removeKey)
 	}
 	return kinds
 }

@@ -96,11 +96,8 @@ func (n *nodeProcess) receiveVotes(group *chain.VoteGroup) {
 	if !n.storeVotes(group) {
 		return
 	}
-	if index, isValidator := n.view.State.Validators.IndexOf(n.validator.address); isValidator &&
-		group.Height == n.getHeight() {
-		if vote, hasVoted := group.Get(index); hasVoted {
-			n.session.ObserveSignature(n.getUptime(), vote)
-		}
+	if group.Height == n.getHeight() {
+		n.session.ObserveVotes(n.view.State.Validators, group)
 	}
 	n.enqueueEvent(consensus.Votes{Group: group})
 }
@@ -191,17 +188,17 @@ func (n *nodeProcess) publishClaim(claim *chain.Claim) {
 	}
 }
 
-func (w *world) sendRecovery(from *host, origin chain.Address, recovery session.Recovery) {
+func (w *world) sendRecovery(from *host, origins []chain.Address, recovery session.GroupRecovery) {
 	if recovery.To == (chain.Address{}) {
 		for _, adversary := range w.adversaries {
 			adversary.handleRecovery(recovery.Payload)
 		}
 	}
 	for _, peer := range w.nodes {
-		if &peer.host != from && (recovery.To == chain.Address{} || recovery.To == peer.validator.address) {
+		if &peer.host != from && (recovery.To == chain.Address{} || slices.Contains(peer.listAddresses(), recovery.To)) {
 			w.count(counterRecoveryMessages)
 			w.sendToNode(from, peer, func(peer *nodeProcess) {
-				peer.session.HandleRecovery(peer.getUptime(), origin, recovery.Payload)
+				peer.session.HandleRecovery(peer.getUptime(), origins, recovery.Payload)
 			})
 		}
 	}
@@ -225,18 +222,20 @@ func (n *nodeProcess) scheduleRepair() {
 
 func (n *nodeProcess) updateReachability() {
 	var reachable chain.Bitmap
-	markReachable := func(validator *validator) {
-		if index, isValidator := n.view.State.Validators.IndexOf(validator.address); isValidator {
-			reachable.Set(index)
+	markReachable := func(addresses ...chain.Address) {
+		for _, address := range addresses {
+			if index, isValidator := n.view.State.Validators.IndexOf(address); isValidator {
+				reachable.Set(index)
+			}
 		}
 	}
 	for _, peer := range n.world.nodes {
 		if n.world.isLinkOpen(&peer.host, &n.host) {
-			markReachable(peer.validator)
+			markReachable(peer.listAddresses()...)
 		}
 	}
 	for _, adversary := range n.world.adversaries {
-		markReachable(adversary.validator)
+		markReachable(adversary.validator.address)
 	}
 	if !bytes.Equal(reachable, n.view.Reachable) {
 		n.view.Reachable = reachable

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"slices"
+
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/testnet/forgery"
 )
@@ -20,7 +22,8 @@ func (f *faultInjector) startLying() {
 // editFrame returns what the node sends in place of its session's frame. A lying node adds forgeries, replays the
 // proofs of any earlier time, denies that the chain is live, and hides the signatures that it has seen.
 func (n *nodeProcess) editFrame(honest *protocol.NodeFrame, endpoint int) []*protocol.NodeFrame {
-	w, validator := n.world, n.validator
+	w := n.world
+	validator := n.validators[slices.IndexFunc(n.validators, func(v *validator) bool { return v.keyID == honest.Key })]
 	if honest.Evidence != nil || len(honest.HeightProofs) > 0 ||
 		honest.Control != nil && honest.Control.Command != nil {
 		validator.sentProofs = append(validator.sentProofs, honest)
@@ -40,7 +43,8 @@ func (n *nodeProcess) editFrame(honest *protocol.NodeFrame, endpoint int) []*pro
 		return forgery.ForgeFrames(honest, n.view.State, w.random)
 	case w.drawPercent(20) && len(validator.sentProofs) > 0:
 		replayed := *drawElement(w.scheduler, validator.sentProofs)
-		if status := n.session.GetStatus().Endpoints[endpoint]; status != nil && replayed.Evidence != nil {
+		status := n.session.FindSession(validator.publicKey).GetStatus().Endpoints[endpoint]
+		if status != nil && replayed.Evidence != nil {
 			replayed.Evidence = new(*replayed.Evidence)
 			replayed.Evidence.Nonce = status.Nonce
 		}

@@ -39,8 +39,9 @@ func (w *world) heal() {
 	for _, node := range w.nodes {
 		node.correctClock()
 		node.liesUntil = 0
+		node.restoreKeys()
 		for _, driver := range w.migrations {
-			if replicas := driver.target.replicas; driver.validator == node.validator &&
+			if replicas := driver.target.replicas; node.serves(driver.validator) &&
 				!slices.Contains(node.routes, replicas[0]) {
 				node.addRoutes(replicas)
 			}
@@ -122,8 +123,11 @@ func (w *world) describe() string {
 		switch process := process.(type) {
 		case *nodeProcess:
 			status := process.driver.GetConsensusStatus()
-			fmt.Fprintf(&text, "  %s: %d/%d/%v, locked round %d\n", process.name, status.Height, status.Round,
-				status.Step, process.driver.GetKeyStatus(process.validator.publicKey).LockedRound)
+			for _, validator := range process.validators {
+				key := process.driver.GetKeyStatus(validator.publicKey)
+				fmt.Fprintf(&text, "  %s %s: %d/%d/%v, locked round %d\n", process.name, validator.name, status.Height,
+					status.Round, key.Step, key.LockedRound)
+			}
 		case *replicaProcess:
 			for _, validator := range process.cluster.validators {
 				status := process.getKeyStatus(validator)

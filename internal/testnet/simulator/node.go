@@ -25,9 +25,11 @@ type nodeDisk struct {
 // nodeProcess runs the production driver and session as internal/node does.
 type nodeProcess struct {
 	host
-	world     *world
-	validator *validator
-	isStandby bool
+	world *world
+	// validators belong to one operator. removedAt has those whose credentials the node lacks at present.
+	validators []*validator
+	removedAt  map[*validator]time.Duration
+	isStandby  bool
 	// isClone marks a node that was started with a cloned cluster.
 	isClone     bool
 	clockOffset time.Duration
@@ -44,7 +46,7 @@ type nodeMemory struct {
 	driver                     *core.Driver
 	ownStatements              []core.Statement
 	tickTimer, statementTimer  *timer
-	session                    *session.Session
+	session                    *session.Group
 	startedAt                  time.Duration
 	machineTimer, sessionTimer *timer
 	connections                map[int]*connection
@@ -72,7 +74,7 @@ func (n *nodeProcess) start() {
 	}
 	world := n.world
 	world.markStarted(&n.host)
-	config := consensus.Config{Keys: []chain.PublicKey{n.validator.publicKey}, Timeouts: consensus.DefaultTimeouts()}
+	config := consensus.Config{Keys: n.listKeys(), Timeouts: consensus.DefaultTimeouts()}
 	if n.isStandby {
 		config.Role = consensus.RoleStandby
 	}
@@ -81,10 +83,13 @@ func (n *nodeProcess) start() {
 		startedAt: world.now - time.Millisecond,
 		tickTimer: &timer{}, statementTimer: &timer{},
 		machineTimer: &timer{}, sessionTimer: &timer{}, connections: map[int]*connection{},
-		session: session.New(session.Config{
-			PublicKey: n.validator.publicKey, ChainID: chainID, Standby: n.isStandby, Random: world.random.Uint64(),
+		session: session.NewGroup(session.Config{
+			ChainID: chainID, Standby: n.isStandby, Random: world.random.Uint64(),
 			WallOrigin: n.getWallClock(), Links: proofenc.LinkSource{LoadAfter: n.loadLinkAfter},
 		}),
+	}
+	for _, key := range config.Keys {
+		n.session.AddKey(n.getUptime(), key)
 	}
 	n.startHeight()
 	for endpoint := range n.routes {
@@ -169,7 +174,9 @@ func (n *nodeProcess) runEffect(effect core.Effect) {
 		n.session.SetView(n.getUptime(), n.view)
 		n.pruneGossip()
 		if effect.Round > 0 && world.drawPercent(world.lockProbePercent) {
-			n.probeLock(effect.Round, effect.Certificate)
+			for _, validator := range n.validators {
+				n.probeLock(validator, effect.Round, effect.Certificate)
+			}
 		}
 		for _, adversary := range world.adversaries {
 			adversary.attackRound(n, effect.Round)
@@ -211,12 +218,12 @@ func (n *nodeProcess) runEffect(effect core.Effect) {
 func (n *nodeProcess) requestSignature(request consensus.KeyRequest) {
 	world := n.world
 	if world.trace != nil {
-		world.tracef(n.name, "requests %v", request.Message)
+		world.tracef(n.name, "requests %v for %s", request.Message, world.validatorsByKey[request.Key].name)
 	}
 	if polka := request.Polka; polka != nil && polka.Step == chain.StepPrecommit {
 		world.count(counterLatePrecommits)
 	}
-	n.session.Sign(n.getUptime(), request.SignRequest)
+	n.session.Sign(n.getUptime(), request.Key, request.SignRequest)
 }
 
 func (n *nodeProcess) handleMachineTimer() {
@@ -229,7 +236,7 @@ func (n *nodeProcess) handleSessionTimer() {
 	n.flush()
 }
 
-func (n *nodeProcess) handleSessionOutput(output session.Output) {
+func (n *nodeProcess) handleSessionOutput(output session.GroupOutput) {
 	world := n.world
 	for _, frame := range output.Frames {
 		if connection := n.connections[frame.Endpoint]; connection != nil {
@@ -238,23 +245,27 @@ func (n *nodeProcess) handleSessionOutput(output session.Output) {
 			}
 		}
 	}
+	var results consensus.SignResults
 	for _, result := range output.Results {
-		world.observeSignResult(n, result)
-		n.enqueueEvent(consensus.SignResults{
-			Results: []consensus.KeyResult{{Key: n.validator.publicKey, SignResult: result}},
-		})
+		world.observeSignResult(n, result.SignResult)
+		results.Results = append(results.Results, consensus.KeyResult(result))
 	}
-	if record := output.Record; record != nil {
+	if len(results.Results) > 0 {
+		n.enqueueEvent(results)
+	}
+	var records consensus.SignerRecords
+	for _, record := range output.Records {
 		world.observeRecord(n, record)
-		n.enqueueEvent(consensus.SignerRecords{
-			Records: []consensus.KeyRecord{{Key: n.validator.publicKey, Record: *record}},
-		})
+		records.Records = append(records.Records, consensus.KeyRecord{Key: record.Key, Record: *record.Record})
+	}
+	if len(records.Records) > 0 {
+		n.enqueueEvent(records)
 	}
 	for _, claim := range output.Claims {
 		n.publishClaim(claim)
 	}
 	for _, recovery := range output.Recovery {
-		world.sendRecovery(&n.host, n.validator.address, recovery)
+		world.sendRecovery(&n.host, append([]chain.Address{recovery.From}, n.listAddresses()...), recovery)
 	}
 	for _, err := range output.Errors {
 		world.tracef(n.name, "session error: %v", err)

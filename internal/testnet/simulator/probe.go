@@ -34,8 +34,8 @@ func (c *cluster) probeReplicas() {
 
 // probeLock plays a node that has entered round without knowing that its key is locked. A real node
 // usually reads the lock back first, which leaves the signer's own lock rule untested.
-func (n *nodeProcess) probeLock(round int32, certificate chain.Certificate) {
-	validator, height := n.validator, n.getHeight()
+func (n *nodeProcess) probeLock(validator *validator, round int32, certificate chain.Certificate) {
+	height := n.getHeight()
 	if validator.cluster.exposure < exposureVisibleRollback &&
 		slices.ContainsFunc(validator.issued.blockVotes[height], func(vote chain.Message) bool {
 			return vote.Step == chain.StepPrecommit && vote.Round < round

@@ -265,7 +265,7 @@ func runHaltClone(world *world, _ int) {
 		world.startClusterClone(world.clusters[0], world.drawDuration(keyCreationTime, world.now))
 	})
 	world.runFor(world.drawDuration(0, 3*time.Second))
-	for _, validator := range world.validators[2:] {
+	for _, validator := range world.validators[2:4] {
 		world.pauseHost(&validator.nodes[0].host, world.drawDuration(3*time.Second, 8*time.Second))
 	}
 	world.injectFaults(15*time.Second, []func(*faultInjector){(*faultInjector).withholdMessages})

@@ -81,7 +81,7 @@ func (n *nodeProcess) rollBack(moment time.Duration) {
 	syncedElsewhere := len(disk.commits)
 	pendingElsewhere := slices.Clone(disk.pending)
 	for _, other := range world.nodes {
-		if other != n && !other.isClone && !other.validator.operator.staysDown {
+		if other != n && !other.isClone && !getOperator(other).staysDown {
 			syncedElsewhere, pendingElsewhere = max(syncedElsewhere, other.disk.syncedCount),
 				append(pendingElsewhere, other.disk.pending...)
 		}

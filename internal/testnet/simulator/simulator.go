@@ -33,10 +33,16 @@ type Result struct {
 	digest uint64
 }
 
+// Every layoutPeriod seeds, the layout alternates between a node for each key and one for all keys of an operator.
+const layoutPeriod = 1000
+
 // Run simulates one seed.
 func Run(seed uint64, options Options) Result {
 	profile := profileMix[seed%uint64(len(profileMix))]
-	result := runWorld(seed, options, func(world *world) { profile.run(world, options.ValidatorCount) })
+	result := runWorld(seed, options, func(world *world) {
+		world.sharesNodes = seed/layoutPeriod%2 == 1
+		profile.run(world, options.ValidatorCount)
+	})
 	result.Profile = profile.name
 	return result
 }

@@ -74,7 +74,7 @@ func TestQuickSeeds(t *testing.T) {
 		t.Errorf("seed %d (%s): %v", result.Seed, result.Profile, result.Failure)
 	}
 	require.EqualValues(t, quickSeedCount, report.SeedCount)
-	require.Empty(t, report.ListUncovered())
+	require.Equal(t, []string{counterNames[counterKeyRemovals]}, report.ListUncovered())
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

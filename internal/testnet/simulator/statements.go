@@ -51,10 +51,13 @@ func (n *nodeProcess) setStatementDemand(isActive bool) {
 }
 
 func (n *nodeProcess) getCondition() core.Condition {
-	signer := core.SignerCondition{IsReady: n.session.GetStatus().Ready, IsConnected: len(n.connections) > 0}
-	return core.Condition{
-		IsCatchingUp: !n.view.CaughtUp, Signers: map[chain.PublicKey]core.SignerCondition{n.validator.publicKey: signer},
+	condition := core.Condition{IsCatchingUp: !n.view.CaughtUp, Signers: map[chain.PublicKey]core.SignerCondition{}}
+	for _, key := range n.listKeys() {
+		condition.Signers[key] = core.SignerCondition{
+			IsReady: n.session.FindSession(key).GetStatus().Ready, IsConnected: len(n.connections) > 0,
+		}
 	}
+	return condition
 }
 
 func (n *nodeProcess) handleTick() {
@@ -69,11 +72,14 @@ func (w *world) checkCommitGate(node *nodeProcess) {
 		return
 	}
 	w.checker.committedHeight = state.Height + 1
-	wasRunning := func(node *nodeProcess) bool { return node.isUp || w.now-node.stoppedAt <= maxCommitDelay }
 	for _, validators := range []*chain.ValidatorSet{state.Validators, state.NextValidators} {
 		var power int64
 		for index := range validators.Len() {
 			validator := w.validatorsByKey[validators.At(index).PublicKey]
+			wasRunning := func(node *nodeProcess) bool {
+				removedAt, isRemoved := node.removedAt[validator]
+				return (node.isUp || w.now-node.stoppedAt <= maxCommitDelay) && (!isRemoved || w.now-removedAt <= maxCommitDelay)
+			}
 			if validator.operator.isByzantine || slices.ContainsFunc(validator.nodes, wasRunning) {
 				power += validators.At(index).Power
 			}

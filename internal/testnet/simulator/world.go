@@ -82,7 +82,9 @@ func (v *validator) getKey() protocol.Key {
 // world is one simulated network.
 type world struct {
 	network
-	plan            *plan
+	plan *plan
+	// sharesNodes gives all keys of an operator one primary and one standby.
+	sharesNodes     bool
 	ledger          ledger
 	validators      []*validator
 	validatorsByKey map[chain.PublicKey]*validator
@@ -112,6 +114,9 @@ type world struct {
 // build creates and starts everything in plan.
 func (w *world) build(plan *plan) {
 	w.plan = plan
+	if w.sharesNodes {
+		w.splitValidators(plan)
+	}
 	w.validatorsByKey = map[chain.PublicKey]*validator{}
 	w.checker = checker{
 		voters: map[chain.Message]chain.Bitmap{}, closers: map[chain.Position]chain.Bitmap{},
@@ -175,9 +180,11 @@ func (w *world) buildOperator(operator *operatorPlan) {
 	}
 	for _, validator := range validators {
 		validator.cluster = cluster
-		w.addNode(validator, validator.name, primarySite, cluster.replicas)
+	}
+	for _, served := range w.groupByNode(validators) {
+		w.addNode(served, served[0].name, primarySite, cluster.replicas)
 		if operator.hasStandby {
-			w.addNode(validator, validator.name+"-standby", siteB, cluster.replicas).isStandby = true
+			w.addNode(served, served[0].name+"-standby", siteB, cluster.replicas).isStandby = true
 		}
 	}
 }
@@ -218,11 +225,15 @@ func (w *world) addReplica(
 	return created
 }
 
-func (w *world) addNode(validator *validator, name string, site site, routes []*replicaProcess) *nodeProcess {
-	created := &nodeProcess{host: w.newHost(name, site), world: w, validator: validator}
+func (w *world) addNode(validators []*validator, name string, site site, routes []*replicaProcess) *nodeProcess {
+	created := &nodeProcess{
+		host: w.newHost(name, site), world: w, validators: validators, removedAt: map[*validator]time.Duration{},
+	}
 	created.diskHistory.add(w.now, created.disk)
 	created.addRoutes(routes)
-	validator.nodes = append(validator.nodes, created)
+	for _, validator := range validators {
+		validator.nodes = append(validator.nodes, created)
+	}
 	w.nodes = append(w.nodes, created)
 	w.processes = append(w.processes, created)
 	return created
@@ -295,7 +306,7 @@ func (w *world) selectProcesses(isSelected func(process) bool) (selected, others
 // getOperator returns the operator that runs a process.
 func getOperator(owned process) *operatorPlan {
 	if node, isNode := owned.(*nodeProcess); isNode {
-		return node.validator.operator
+		return node.validators[0].operator
 	}
 	return owned.(*replicaProcess).cluster.validators[0].operator
 }
