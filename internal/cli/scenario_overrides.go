@@ -9,17 +9,19 @@ import (
 
 // scenarioOverrides are the flags that replace fields of a scenario.
 type scenarioOverrides struct {
-	flags *pflag.FlagSet
-	seed  *int64
-	rate  *float64
+	flags       *pflag.FlagSet
+	seed        *int64
+	rate        *float64
+	keysPerNode *int
 }
 
 func addScenarioOverrideFlags(command *cobra.Command) scenarioOverrides {
 	flags := command.Flags()
 	return scenarioOverrides{
-		flags: flags,
-		seed:  flags.Int64("seed", 0, "replace the scenario's seed"),
-		rate:  flags.Float64("tx-per-s", 0, "replace the scenario's base transaction rate"),
+		flags:       flags,
+		seed:        flags.Int64("seed", 0, "replace the scenario's seed"),
+		rate:        flags.Float64("tx-per-s", 0, "replace the scenario's base transaction rate"),
+		keysPerNode: flags.Int("keys-per-node", 0, "replace the scenario's operator.keys_per_node"),
 	}
 }
 
@@ -38,6 +40,9 @@ func (o scenarioOverrides) applyTo(definition *scenario.Scenario) error {
 	}
 	if o.flags.Changed("tx-per-s") {
 		definition.Transactions.PerSecond = *o.rate
+	}
+	if o.flags.Changed("keys-per-node") {
+		definition.Operator.KeysPerNode = o.keysPerNode
 	}
 	return definition.Validate()
 }

@@ -59,12 +59,12 @@ type Process struct {
 	// Uplink queues what the process sends. Each of its peers adds to Downlink.
 	Uplink, Downlink LinkQueue
 
-	// Written by signers, in the entry of the validator's first node.
+	// Written by signers, in entry n-1 for validator n.
 
 	// Prevote and Precommit are the highest PackRound values for which the key was handed that vote.
 	Prevote, Precommit atomic.Int64
 
-	// Written by nodes, in the entry of the validator's first node.
+	// Written by nodes, in entry n-1 for validator n.
 
 	// claimSequence is that of the latest custody claim. claimHeights has the first
 	// height in force of the last few, indexed by sequence modulo its length.

@@ -100,12 +100,15 @@ func (g *generator) generateKeys(
 	var specs []admin.KeySpec
 	var expected []chain.PublicKey
 	for _, process := range nodes {
-		if process.Role != layout.RoleStandby {
-			name := FormatKeyName(process.Validator)
+		if process.Role == layout.RoleStandby {
+			continue
+		}
+		for _, number := range process.ListValidators() {
+			name := FormatKeyName(number)
 			seed := g.deriveSeed("consensus", name)
 			entropy.next.Write(seed[:])
 			specs = append(specs, admin.KeySpec{Name: name, ChainID: ChainID})
-			expected = append(expected, g.validators[process.Validator-1].PublicKey)
+			expected = append(expected, g.validators[number-1].PublicKey)
 		}
 	}
 	keys, err := administrator.GenerateKeys(ctx, specs)
@@ -121,7 +124,9 @@ func (g *generator) generateKeys(
 func (g *generator) installCredentials(ctx context.Context, administrator *admin.Admin, nodes []*layout.Process) error {
 	var specs []admin.NodeSpec
 	for _, process := range nodes {
-		specs = append(specs, admin.NodeSpec{Name: process.Name, Key: FormatKeyName(process.Validator)})
+		for _, number := range process.ListValidators() {
+			specs = append(specs, admin.NodeSpec{Name: process.Name, Key: FormatKeyName(number)})
+		}
 	}
 	credentials, err := administrator.IssueNodeCredentials(ctx, specs)
 	if err != nil {

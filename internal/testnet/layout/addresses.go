@@ -54,11 +54,11 @@ func (h Host) Accepts(kind string) bool {
 // AssignHosts spreads the processes of each site evenly over that site's hosts.
 // An outsider's signer runs on the host of its node.
 func (l *Layout) AssignHosts(hosts []Host) error {
-	processCounts, hostIndexes := make([]int, len(hosts)), make([]int, len(l.Processes))
+	processCounts, hostIndexes := make([]int, len(hosts)), map[int]int{}
 	for _, process := range l.Processes {
 		var hostIndex int
 		if process.Role == RoleOutsiderSigner {
-			hostIndex = hostIndexes[process.Validator-1]
+			hostIndex = hostIndexes[process.Validator]
 		} else if hostIndex = findLeastLoadedHost(hosts, processCounts, process); hostIndex < 0 {
 			return fmt.Errorf("no host at site %q can run %s", process.Site, process.Name)
 		}
@@ -70,7 +70,7 @@ func (l *Layout) AssignHosts(hosts []Host) error {
 		process.Host = host.Name
 		process.Address = net.JoinHostPort(address, strconv.Itoa(port))
 		process.HTTPAddress = net.JoinHostPort(address, strconv.Itoa(port+1))
-		hostIndexes[process.Index] = hostIndex
+		hostIndexes[process.Validator] = hostIndex
 		processCounts[hostIndex]++
 	}
 	return nil

@@ -33,8 +33,10 @@ type Process struct {
 	Name  string `json:"name"`
 	Role  Role   `json:"role"`
 	Site  string `json:"site"`
-	// Validator is the validator number, or zero for the operator's signers.
-	Validator int `json:"validator,omitempty"`
+	// Validator is the validator number, or zero for the operator's signers. A node with several keys has the lowest,
+	// and the others in FurtherValidators.
+	Validator         int   `json:"validator,omitempty"`
+	FurtherValidators []int `json:"further_validators,omitempty"`
 	// Cluster is the signer cluster that a replica belongs to, or that a node uses at first.
 	Cluster string `json:"cluster"`
 	Replica string `json:"replica,omitempty"`
@@ -54,6 +56,9 @@ type Process struct {
 // IsNode reports whether the process is a node rather than a signer replica.
 func (p *Process) IsNode() bool { return p.Replica == "" }
 
+// ListValidators returns the numbers of all validators that a node or an outsider's signer serves.
+func (p *Process) ListValidators() []int { return append([]int{p.Validator}, p.FurtherValidators...) }
+
 // GetURL returns the URL of HTTPAddress.
 func (p *Process) GetURL() string { return "http://" + p.HTTPAddress }
 
@@ -65,7 +70,8 @@ func (p *Process) IsOperatorNode() bool {
 	return p.Role == RolePrimary || p.Role == RoleStandby
 }
 
-// Layout lists the processes of a network. Validator n's first node has index n-1; clones come last.
+// Layout lists the processes of a network. The primaries and the outsiders' nodes come first, in the order of their
+// validators, so with one key per node validator n's has index n-1. Clones come last.
 type Layout struct {
 	Scenario  *scenario.Scenario `json:"scenario"`
 	Processes []*Process         `json:"processes"`
@@ -74,9 +80,7 @@ type Layout struct {
 // New lays out a valid scenario, without addresses.
 func New(definition *scenario.Scenario) (*Layout, error) {
 	layout := &Layout{Scenario: definition}
-	for index := range definition.ListPowers() {
-		layout.addFirstNode(index + 1)
-	}
+	layout.addFirstNodes()
 	for _, node := range slices.Clone(layout.Processes) {
 		layout.addCompanion(node)
 	}
@@ -97,21 +101,29 @@ func (l *Layout) add(process Process) {
 	l.Processes = append(l.Processes, &process)
 }
 
-func (l *Layout) addFirstNode(number int) {
+func (l *Layout) addFirstNodes() {
 	operator, sites := l.Scenario.Operator, l.Scenario.OutsiderSites
-	for site, primaries := range operator.Primaries {
-		if primaries.Contains(number) {
-			l.add(Process{
-				Name: fmt.Sprintf("primary-%d", number), Role: RolePrimary, Site: site, Validator: number,
-				Cluster: operator.Signers[0].Name,
-			})
-			return
+	primaries := map[int]*Process{}
+	for site := range operator.Primaries {
+		for _, numbers := range operator.GroupByNode(site) {
+			primary := &Process{
+				Name: fmt.Sprintf("primary-%d", numbers[0]), Role: RolePrimary, Site: site, Validator: numbers[0],
+				FurtherValidators: append([]int(nil), numbers[1:]...), Cluster: operator.Signers[0].Name,
+			}
+			for _, number := range numbers {
+				primaries[number] = primary
+			}
 		}
 	}
-	name := fmt.Sprintf("validator-%d", number)
-	l.add(Process{
-		Name: name, Role: RoleOutsiderNode, Site: sites[(number-1)%len(sites)], Validator: number, Cluster: name,
-	})
+	for index := range l.Scenario.ListPowers() {
+		number := index + 1
+		if primary := primaries[number]; primary == nil {
+			name := fmt.Sprintf("validator-%d", number)
+			l.add(Process{Name: name, Role: RoleOutsiderNode, Site: sites[index%len(sites)], Validator: number, Cluster: name})
+		} else if primary.Validator == number {
+			l.add(*primary)
+		}
+	}
 }
 
 // addCompanion adds a primary's standby, or an outsider's signer.
@@ -207,5 +219,5 @@ func (p *Process) matchesSelector(selector scenario.Selector) bool {
 	return (!restrictsRole || slices.Contains(roles, p.Role)) &&
 		(selector.Site == "" || selector.Site == p.Site) &&
 		(selector.Cluster == "" || selector.Cluster == p.Cluster) &&
-		(selector.Validators == nil || selector.Validators.Contains(p.Validator))
+		(selector.Validators == nil || slices.ContainsFunc(p.ListValidators(), selector.Validators.Contains))
 }

@@ -46,6 +46,19 @@ func TestSelect(t *testing.T) {
 	require.Len(t, selectNames(t, layout, "all", "signer"), 27)
 }
 
+func TestNodesServeKeysOfOneSite(t *testing.T) {
+	definition := newPresetLayout(t, "smoke").Scenario
+	definition.Operator.Primaries = map[string]scenario.List{scenario.SiteA: {3, 4, 7, 8}, scenario.SiteB: {5}}
+	definition.Operator.KeysPerNode = new(3)
+	layout, err := New(definition)
+	require.NoError(t, err)
+	require.Equal(t, []string{"primary-3", "primary-5", "primary-8"}, selectNames(t, layout, "primary"))
+	require.Equal(t, []string{"standby-3"}, selectNames(t, layout, "standby:4,7"))
+	require.Equal(t, []int{3, 4, 7}, layout.Processes[2].ListValidators())
+	definition.Operator.KeysPerNode = new(0)
+	require.ErrorContains(t, definition.Validate(), "operator.keys_per_node is 0")
+}
+
 func TestSelectReplicaSites(t *testing.T) {
 	require.Equal(t, []string{"dc-b"}, selectReplicaSites([]string{"dc-b"}))
 	require.Equal(t, []string{"dc-b", "dc-a", "dc-b"}, selectReplicaSites([]string{"dc-b", "dc-a"}))

@@ -12,6 +12,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
+// GetTableSize returns the entries of the network's conditions table, which is indexed by process and by validator.
+func (l *Layout) GetTableSize() int { return max(len(l.Processes), len(l.Scenario.ListPowers())) }
+
 // NewLinkConfig returns the links of a localnet. The caller sets Self.
 func (l *Layout) NewLinkConfig(table *conditions.Table) (link.Config, error) {
 	sites := l.Scenario.ListSites()

@@ -110,10 +110,11 @@ func (n *Network) WaitUntilServing(ctx context.Context) error {
 func (n *Network) describeUnready() string {
 	var names []string
 	height := n.GetHeight()
+	lacksPrecommit := func(number int) bool { return n.Table.GetProcess(number-1).Precommit.Load() == 0 }
 	for _, member := range n.ListOriginalNodes() {
 		if applied := member.Conditions.Height.Load(); applied < max(height-1, 1) {
 			names = append(names, fmt.Sprintf("%s is at height %d", member.Name, applied))
-		} else if member.Index == member.Validator-1 && member.Conditions.Precommit.Load() == 0 {
+		} else if member.Role != layout.RoleStandby && slices.ContainsFunc(member.ListValidators(), lacksPrecommit) {
 			names = append(names, member.Name+" has not precommitted")
 		}
 	}

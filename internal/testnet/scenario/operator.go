@@ -12,6 +12,17 @@ type Operator struct {
 	// Primaries maps SiteA and SiteB to the validators whose primary runs there.
 	Primaries map[string]List `json:"primaries,omitempty"`
 	Signers   Clusters        `json:"signers,omitempty"`
+	// KeysPerNode is the most keys that one primary and its standby serve. Nil means 1.
+	KeysPerNode *int `json:"keys_per_node,omitempty"`
+}
+
+// GroupByNode returns the validator numbers of each primary at site, in ascending order.
+func (o Operator) GroupByNode(site string) [][]int {
+	keyCount := 1
+	if o.KeysPerNode != nil {
+		keyCount = *o.KeysPerNode
+	}
+	return slices.Collect(slices.Chunk(slices.Sorted(slices.Values(o.Primaries[site])), keyCount))
 }
 
 // ListValidators returns the operator's validator numbers in ascending order.

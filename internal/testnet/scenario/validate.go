@@ -78,6 +78,9 @@ func (s *Scenario) validateOperator() error {
 			return fmt.Errorf("operator.primaries has site %q, expected %s or %s", site, SiteA, SiteB)
 		}
 	}
+	if count := s.Operator.KeysPerNode; count != nil && *count < 1 {
+		return fmt.Errorf("operator.keys_per_node is %d, expected at least 1", *count)
+	}
 	validatorCount, numbers := len(s.ListPowers()), s.Operator.ListValidators()
 	for index, number := range numbers {
 		if number > validatorCount {
