@@ -49,6 +49,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node is connected for {{ $value }} keys.
+      # A jailed key without a node and the old key of a rotation look the same. `haltsafe key remove` ends the alert.
+      - alert: SignerKeysInactive
+        expr: >
+          count by (cluster) (max by (cluster, key) (haltsafe_signer_key_inactive) == 1
+          unless on (cluster, key) haltsafe_signer_key_nodes > 0
+          unless on (cluster, key) avg by (cluster, key) (haltsafe_signer_key_moved) > 0.5)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} keys have no node and no voting power. They may be jailed."
       - alert: SignerKeysFenced
         expr: >
           count by (cluster) (key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_nodes > 0

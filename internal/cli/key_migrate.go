@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -82,7 +83,7 @@ func setKeyMoveAction(
 			outcome, err = "signs for", move(ctx, source, target, options)
 		}
 		if err == nil {
-			keyCount := cmp.Or(len(names), len(source.GetRegistry().ListKeys())) - unusedCount
+			keyCount := source.CountMovedKeys(options) - unusedCount
 			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name,
 				outcome, keyCount, source.GetRegistry().Cluster.Name)
 		}
@@ -95,6 +96,13 @@ func setKeyMoveAction(
 	command.Flags().
 		StringVar(&credentialDirectory, "credentials", "",
 			"write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
+	command.Flags().StringSliceVar(&flags.ExceptKeys, "except", nil, "leave out these keys, as of an ended chain")
+	command.Args = func(_ *cobra.Command, names []string) error {
+		if len(names) > 0 && len(flags.ExceptKeys) > 0 {
+			return errors.New("the command has key names and --except, expected only one of them")
+		}
+		return nil
+	}
 	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "give up after this long")
 }

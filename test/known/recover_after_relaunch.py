@@ -1,4 +1,6 @@
-"""After a relaunch, `signer recover` must not wait for the old chain's entries.
+"""After a relaunch, `signer recover` must not omit the old chain's entries unless --except names them.
+
+To the signer, that chain looks like a live one whose nodes are down.
 
 CONTROL=1 removes those entries first, as the runbook does.
 """
@@ -24,10 +26,15 @@ def check_recovery():
         cluster.run_admin("key", "remove", "validator", "--yes", "--backup", "main.zip")
     target = Cluster("next", operator="jisoo")
     stop_services(cluster.replicas)
-    result = cluster.run_admin("signer", "recover", "--to", target.admin_home,
-                               "--credentials", ".", "--timeout", "120s", check=False)
+    command = ["signer", "recover", "--to", target.admin_home]
+    if not IS_CONTROL:
+        result = cluster.run_admin(*command, "--credentials", ".", "--timeout", "25s", check=False)
+        if not result.returncode or "--except" not in result.stderr:
+            return False, f"without --except: exit code {result.returncode}: {(result.stderr + result.stdout).splitlines()[-2:]}"
+        command += ["--except", "validator"]
+    result = cluster.run_admin(*command, "--credentials", ".", "--timeout", "120s", check=False)
     is_signing = not network.wait_for_signatures(["validator"], 10)
-    is_reported = "signs for 1 keys" in result.stdout and (IS_CONTROL or "is reused for chain test-2" in result.stdout)
+    is_reported = "signs for 1 keys" in result.stdout
     summary = f"key signs: {is_signing}; exit code {result.returncode}: {(result.stderr + result.stdout).splitlines()[-2:]}"
     return is_signing and not result.returncode and is_reported, summary
 

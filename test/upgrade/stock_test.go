@@ -186,3 +186,25 @@ func testReleasedInterchangeFileIsImported(t *testing.T, release string) {
 	n.attachNode("next", "a", 1)
 	n.waitForPrecommit("the importing cluster signs")
 }
+
+// A replica of 0.3.0 does not log a recovery, so it would export or resume the key from an obsolete mark.
+func TestRecoveryToPreviousReleaseIsRefused(t *testing.T) {
+	n := newStockNetwork(t, thirdRelease)
+	for index, name := range []string{"main", "next"} {
+		initializeCluster(n.Shell, name, n.GetHost(index))
+		n.startCluster(name)
+	}
+	n.generateKey()
+	n.killReplicas("main", "a", "b", "w")
+	installUpgrade(t, n.Shell)
+	const recoverKeys = "haltsafe signer status --home next/admin --wait 120s\n" +
+		"haltsafe signer recover --home main/admin --to next/admin --prepare"
+	for _, name := range []string{"w", "a", "b"} {
+		_, err := n.Try(recoverKeys)
+		require.ErrorContains(t, err, "replica "+name+" runs a release before 0.4.0")
+		require.NotContains(t, n.Run("haltsafe key list --home next/admin"), "hub")
+		n.killReplicas("next", name)
+		n.startReplicas("next", name)
+	}
+	require.Contains(t, n.Run(recoverKeys), "holds 1 keys")
+}

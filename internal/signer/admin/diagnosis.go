@@ -182,9 +182,9 @@ func diagnoseKey(key KeyReport) []Problem {
 		}}
 	case PhaseInactive:
 		return []Problem{{
-			Severity: SeverityNotice, Summary: "no longer a validator, and has no node", isExternal: true,
-			Remedy: "After a rotation, back up, and run `haltsafe key remove`. " +
-				"If the key is jailed, start its node, and unjail it.",
+			Severity: SeverityWarning, Summary: "has no node and no voting power, so it may be jailed", isExternal: true,
+			Remedy: "Check it with `haltsafe query validators`. If it is jailed, start its node, and unjail it. " +
+				"After a rotation or an unbonding, back up, and run `haltsafe key remove`.",
 		}}
 	}
 	if key.isSpare && !key.Stock {

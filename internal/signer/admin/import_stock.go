@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -37,15 +39,16 @@ func (a *Admin) planStockArrivals(
 	ctx context.Context, next *change, arrivals []stockArrival, awaitsHistory bool,
 ) error {
 	a.planUnrecordedReturns(ctx, next, arrivals, awaitsHistory)
-	current, needsEveryReplica := a.GetRegistry(), false
+	current, needsEveryReplica, hasRecovery := a.GetRegistry(), false, false
 	isChainWatched := map[string]bool{}
 	for id := range current.FindWatchedKeys() {
 		isChainWatched[current.Keys[id].ChainID] = true
 	}
 	for _, arrival := range arrivals {
 		key := arrival.key
-		isArriving := !key.Activated || !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
-		needsEveryReplica = needsEveryReplica || isArriving
+		isRecovery := !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
+		isArriving := !key.Activated || isRecovery
+		needsEveryReplica, hasRecovery = needsEveryReplica || isArriving, hasRecovery || isRecovery
 		if !isArriving || arrival.isRepetition || arrival.source == nil {
 			continue
 		}
@@ -65,7 +68,11 @@ func (a *Admin) planStockArrivals(
 	if !needsEveryReplica {
 		return nil
 	}
-	return checkEveryReplica(a.sendCommands(ctx, nil, noKeys))
+	all := a.sendCommands(ctx, nil, noKeys)
+	if err := checkEveryReplica(all); err != nil || !hasRecovery {
+		return err
+	}
+	return a.checkUpgraded(all, "record the recovery of a stock key, and could later use an obsolete mark")
 }
 
 // checkFileExport refuses a recovery or reuse of a key that target has exported to a file, whose signer may still run.
@@ -210,4 +217,16 @@ func (a *Admin) checkNotRetired(keys []registry.Key, statuses map[protocol.KeyID
 func describeRetirementRemedy(key registry.Key) string {
 	return fmt.Sprintf("if no other signer has it, `haltsafe signer resume --chain-id %s --key %s` ends the retirement",
 		key.ChainID, key.Name)
+}
+
+// checkUpgraded fails if a replica that has answered is too old to do operation.
+func (a *Admin) checkUpgraded(all replies, operation string) error {
+	var errs []error
+	for index, reply := range all {
+		if reply.status != nil && reply.status.ControlVersion < control.Version {
+			errs = append(errs, fmt.Errorf("replica %s runs a release before 0.4.0, which does not %s: upgrade it first",
+				a.GetRegistry().Cluster.Members[index].Name, operation))
+		}
+	}
+	return errors.Join(errs...)
 }

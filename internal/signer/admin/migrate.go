@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -23,6 +24,8 @@ const bundleFormatVersion = 1
 type MigrateOptions struct {
 	// Keys are names. Empty means every key of the source.
 	Keys []string
+	// ExceptKeys are the names of keys that stay out of the command.
+	ExceptKeys []string
 	// HasNoOtherSigner is the statement that lets a recovery take Keys although they may be in use elsewhere.
 	HasNoOtherSigner bool
 	// BundleDirectory, if set, receives NAME.json for each key that is handed over during a halt.
@@ -46,6 +49,26 @@ func PrepareMigration(ctx context.Context, source, target *Admin, options Migrat
 	return copyKeys(ctx, source, target, options, true)
 }
 
+// findMovedKeys returns the keys that options select.
+func (a *Admin) findMovedKeys(options MigrateOptions) ([]registry.Key, error) {
+	keys, err := a.findKeys(options.Keys)
+	if err != nil || len(options.ExceptKeys) == 0 {
+		return keys, err
+	}
+	exceptions, err := a.findKeys(options.ExceptKeys)
+	isException := map[protocol.KeyID]bool{}
+	for _, key := range exceptions {
+		isException[key.ID()] = true
+	}
+	return slices.DeleteFunc(keys, func(key registry.Key) bool { return isException[key.ID()] }), err
+}
+
+// CountMovedKeys returns the number of keys that options select.
+func (a *Admin) CountMovedKeys(options MigrateOptions) int {
+	keys, _ := a.findMovedKeys(options) // Only a removed key fails here after a recovery, and it is named.
+	return cmp.Or(len(options.Keys), len(keys))
+}
+
 func copyKeys(
 	ctx context.Context,
 	source, target *Admin,
@@ -56,7 +79,7 @@ func copyKeys(
 	if name := source.GetRegistry().Cluster.Name; name == target.GetRegistry().Cluster.Name {
 		return nil, fmt.Errorf("source and target are both called %q, expected two clusters with different names", name)
 	}
-	keys, err := source.findKeys(options.Keys)
+	keys, err := source.findMovedKeys(options)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +151,7 @@ func (a *Admin) addClaimRecords(
 		}
 		if time.Since(started) > majorityTimeout || !platform.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%s: the source knows no custody claim in force, so nothing was changed; "+
-				"a key can migrate once it is a validator and its replicas and a node run; to move only the others, name them",
+				"a key can migrate once it is a validator and its replicas and a node run; to move only the others, add --except",
 				describeNames("key", unclaimed))
 		}
 	}
@@ -159,7 +182,7 @@ func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOpti
 		bundleDirectory: options.BundleDirectory,
 		progress:        map[string]chainProgress{},
 	}
-	return pollUsedKeys(ctx, options, source.GetRegistry(), &driver.keys, driver.pollKeys, source, target)
+	return pollUsedKeys(ctx, options, &driver.keys, driver.pollKeys, source, target)
 }
 
 // pollUntilDone repeats advance until no key is waiting.

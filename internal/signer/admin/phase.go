@@ -100,6 +100,9 @@ func decideVerdict(status Status) Verdict {
 		return VerdictUnknown
 	case status.countPhase(PhaseHalted) > 0:
 		return VerdictChainHalted
+	case status.countPhase(PhaseInactive) > 0:
+		// Only the operator knows whether the key is jailed, or was rotated and awaits its removal.
+		return VerdictUnknown
 	}
 	return VerdictReady
 }

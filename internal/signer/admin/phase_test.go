@@ -154,7 +154,8 @@ func TestStaleClaimShowsNoMigrationButPreventsRemoval(t *testing.T) {
 	require.ErrorContains(t, report.checkRemovable(true, true), "claims are stale")
 }
 
-func TestOldKeyOfRotationIsNoFault(t *testing.T) {
+// The old key of a rotation and a jailed key without nodes look the same.
+func TestKeyWithoutPowerOrNodeIsNeitherReadyNorCritical(t *testing.T) {
 	for _, test := range []struct {
 		oldPower     int64
 		newNodeCount int
@@ -169,7 +170,11 @@ func TestOldKeyOfRotationIsNoFault(t *testing.T) {
 		}
 		status := newStatus(contents, all)
 		require.Equal(t, test.expected, status.Keys[0].Phase, "%+v", test)
-		require.Equal(t, test.expected == PhaseInactive, status.Ready && status.SurvivesFailure, "%+v", test)
+		require.False(t, status.Ready, "%+v", test)
+		if test.expected == PhaseInactive {
+			require.True(t, status.ReplicasReady && status.SurvivesFailure)
+			require.Regexp(t, "(?s)Cluster : UNKNOWN.*WARNING: key key-0: .*may be jailed", formatScreen(status))
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOptions) ([]registry.Key, error) {
 	cluster := lost.GetRegistry().Cluster
 	if cluster.ID == target.GetRegistry().Cluster.ID {
-		return lost.findRetainedKeys(ctx, target, options.Keys)
+		return lost.findRetainedKeys(ctx, target, options)
 	}
 	areRemoved, err := lost.checkRemovedKeys(ctx, options)
 	if err == nil && !areRemoved {
@@ -25,7 +25,7 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 	if err != nil {
 		return nil, err
 	}
-	keys, err := lost.findKeys(options.Keys)
+	keys, err := lost.findMovedKeys(options)
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +84,6 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 		// A damaged home must not prevent its recovery.
 		markerErr = lost.home.RecordRecovery()
 	}
-	err = pollUsedKeys(ctx, options, lost.GetRegistry(), &driver.keys, driver.pollKeys, target)
+	err = pollUsedKeys(ctx, options, &driver.keys, driver.pollKeys, target)
 	return errors.Join(err, markerErr, recordRecovery(lost, target.GetRegistry(), keys))
 }

@@ -18,7 +18,7 @@ func explainFormerChains(waiting map[string]string, keys []registry.Key) map[str
 	for _, key := range keys {
 		reason, isWaiting := waiting[key.Name]
 		if entryCounts[key.PublicKey] > 1 {
-			reason += fmt.Sprintf(" (if chain %s has ended, repeat the command with the names of the other keys)", key.ChainID)
+			reason += fmt.Sprintf(" (if chain %s has ended, repeat the command with --except for its keys)", key.ChainID)
 		}
 		if isWaiting {
 			explained[key.Name] = reason

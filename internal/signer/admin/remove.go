@@ -119,8 +119,8 @@ func (a *Admin) checkRemovedKeys(ctx context.Context, options MigrateOptions) (a
 }
 
 // findRetainedKeys is findKeys for keys that current, another home of the cluster, must still have.
-func (a *Admin) findRetainedKeys(ctx context.Context, current *Admin, names []string) ([]registry.Key, error) {
-	keys, err := a.findKeys(names)
+func (a *Admin) findRetainedKeys(ctx context.Context, current *Admin, options MigrateOptions) ([]registry.Key, error) {
+	keys, err := a.findMovedKeys(options)
 	reader := current.newReader()
 	reader.refreshView(ctx)
 	for _, key := range keys {

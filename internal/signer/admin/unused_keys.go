@@ -17,16 +17,11 @@ const unusedKeyDelay = 5 * time.Second
 func (o MigrateOptions) omitsUnusedKeys() bool { return len(o.Keys) == 0 && o.ReportUnused != nil }
 
 // pollUsedKeys repeats pollKeys, which advances *keys, until none is waiting. Unless the operator has named the keys,
-// it removes from *keys those that a rotation or a relaunch has left without a node on any of clusters.
+// it removes from *keys those that have no voting power, and no node on any of clusters.
 func pollUsedKeys(
-	ctx context.Context, options MigrateOptions, source *registry.Registry, keys *[]registry.Key,
+	ctx context.Context, options MigrateOptions, keys *[]registry.Key,
 	pollKeys func(context.Context) (map[string]string, error), clusters ...*Admin,
 ) error {
-	// The target has received all entries at once, so only the source knows which came first.
-	isReused := source.FindReusedKeys()
-	for index, key := range *keys {
-		(*keys)[index].Reused = isReused[key.ID()]
-	}
 	var unusedSince time.Time
 	return pollUntilDone(ctx, options, func() (map[string]string, error) {
 		waiting, err := pollKeys(ctx)
@@ -86,16 +81,9 @@ func explainUnusedKey(key registry.Key, statuses []*protocol.KeyStatus, liveKeys
 	latest := slices.MaxFunc(statuses, func(first, second *protocol.KeyStatus) int {
 		return cmp.Compare(first.ProvenHeight, second.ProvenHeight)
 	})
-	if slices.ContainsFunc(liveKeys, func(live registry.Key) bool { return live.ChainID == key.ChainID }) {
-		if latest.TotalPower > 0 && latest.Power == 0 {
-			return fmt.Sprintf("it has no node, and no voting power at height %d", latest.ProvenHeight)
-		}
-		return ""
-	}
-	for _, live := range liveKeys {
-		if live.Reused && live.PublicKey == key.PublicKey {
-			return fmt.Sprintf("it has no node of chain %s, and is reused for chain %s", key.ChainID, live.ChainID)
-		}
+	isChainLive := slices.ContainsFunc(liveKeys, func(live registry.Key) bool { return live.ChainID == key.ChainID })
+	if isChainLive && latest.TotalPower > 0 && latest.Power == 0 {
+		return fmt.Sprintf("it has no node, and no voting power at height %d", latest.ProvenHeight)
 	}
 	return ""
 }

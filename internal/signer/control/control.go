@@ -17,6 +17,10 @@ import (
 // StalledWriteThreshold is the age at which a log write counts as a disk fault.
 const StalledWriteThreshold = time.Second
 
+// Version counts the releases that have added an operation which an earlier one would silently ignore. Release 0.4.0
+// has version 1.
+const Version = 1
+
 // Request holds any number of operations. The replica performs them in the order of the fields.
 type Request struct {
 	Invocation Invocation `json:"invocation,omitzero"`
@@ -71,6 +75,8 @@ type ReplicaStatus struct {
 	protocol.Status
 	Version string        `json:"version"`
 	Uptime  time.Duration `json:"uptime_ns"`
+	// ControlVersion is the replica's Version constant, and zero from a release before 0.4.0.
+	ControlVersion int `json:"control_version,omitempty"`
 	// Location is the host name and the path of the replica's home.
 	Location string `json:"location,omitempty"`
 	// Serial and TLSKey are those of the replica's certificate.

@@ -32,9 +32,9 @@ func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 	status := &control.ReplicaStatus{
 		Version: version.Get(), Uptime: time.Since(s.started), Serial: s.home.GetCredential().Subject.Serial,
 		RestoreEvidence: s.restoreEvidence, PendingWrite: s.log.getPendingWrite(),
-		TLSKey:      s.home.GetCredential().Subject.TLSKey,
-		WriteError:  cmp.Or(s.registryResult.getError(), s.journalResult.getError()),
-		Location:    s.location,
+		TLSKey:     s.home.GetCredential().Subject.TLSKey,
+		WriteError: cmp.Or(s.registryResult.getError(), s.journalResult.getError()),
+		Location:   s.location, ControlVersion: control.Version,
 		Attachments: s.privval.GetStatus(),
 		SyncLatency: s.metrics.syncLatency.summarize(), SignLatency: s.metrics.signLatency.summarize(),
 	}

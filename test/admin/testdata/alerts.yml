@@ -15,6 +15,17 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{alertname="SignerKeysHaveNoNode"}', value: 1}]
 
+  - name: a key without a node loses its power
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one"}', values: 9+0x40}
+      - {series: 'haltsafe_signer_key_nodes{key="one"}', values: 0+0x40}
+      - {series: 'haltsafe_signer_key_inactive{key="one"}', values: 0+0x20 1+0x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m15s
+        exp_samples: [{labels: '{alertname="SignerKeysInactive"}', value: 1}]
+
   - name: one key is jailed, and another does not advance
     interval: 15s
     input_series:
