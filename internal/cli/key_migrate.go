@@ -110,7 +110,10 @@ func setKeyMoveAction(
 func installTargetCredentials(
 	command *cobra.Command, source, target *admin.Admin, keys []registry.Key, directory string,
 ) error {
-	nodes, omitted := source.ListNodes(command.Context(), keys)
+	nodes, omitted, err := source.ListMigratingNodes(command.Context(), target, keys)
+	if err != nil {
+		return err
+	}
 	for _, node := range omitted {
 		fmt.Fprintf(command.ErrOrStderr(), "Node %s gets no credential for key %s, because a later one has its name. "+
 			"If it still uses that key, run `haltsafe signer credential issue`.\n", node.Name, node.Key)
