@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -30,18 +29,6 @@ const (
 	// earlier by this node.
 	sourceBackup
 )
-
-// Result is the outcome of one submission. Exactly one field is set.
-type Result struct {
-	// Response has a non-zero code if the application refused the transaction. It must not be modified.
-	Response *abcitypes.ResponseCheckTx
-	Err      error
-}
-
-// IsPending reports whether the transaction is in the mempool.
-func (r Result) IsPending() bool {
-	return errors.Is(r.Err, ErrDuplicate) || r.Err == nil && r.Response.IsOK()
-}
 
 var admittedResponse = &abcitypes.ResponseCheckTx{}
 

@@ -131,7 +131,7 @@ func (m *Mempool) admitWithCheckTx(
 ) Result {
 	transaction := unchecked.transaction
 	if from == sourceClient && ctx.Err() == nil {
-		if err := m.searchStoredBlocks(transaction, m.options.ReplayCheckHeight); err != nil {
+		if err := m.history.SearchBlocks(hashTransaction(transaction), m.options.ReplayCheckHeight); err != nil {
 			return Result{Err: err}
 		}
 	}

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	shared "github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const (
-	logDirectoryName = "stream"
 	// progressIntervalBlocks is how long the log of an idle node keeps a transaction that has left the pool.
 	progressIntervalBlocks = 16
 	// commitTimeout bounds the wait for a disk that hangs.
@@ -22,29 +22,16 @@ const (
 // LoadPending reads the transactions that an earlier run has saved. They enter the pool once the node is current, and
 // before any new one. It must precede every other call.
 func (m *Mempool) LoadPending() error {
-	records, ignoredBytes, err := m.log.Load()
+	records, err := shared.LoadLog(m.log, m.options.FS, m.options.DataDirectory, m.options.Logger)
 	if err != nil {
-		return fmt.Errorf("load pending transactions: %w", err)
+		return err
 	}
-	m.reportDamage(logDirectoryName, ignoredBytes)
 	for _, record := range records {
 		loaded := backup{transaction: record.Transaction, checkedHeight: record.Height, logKey: record.Key}
-		if held := m.backups.insertBackup(orphanOrigin, loaded); held.logKey != record.Key {
-			m.log.Remove(record.Key)
-		}
-	}
-	if err := m.migrateReleasedFile(); err != nil {
-		return fmt.Errorf("migrate pending transactions: %w", err)
+		m.backups.insertBackup(orphanOrigin, loaded)
 	}
 	m.hasOwnOrphans.Store(m.backups.bytes > 0)
 	return nil
-}
-
-func (m *Mempool) reportDamage(name string, ignoredBytes int) {
-	if ignoredBytes > 0 {
-		m.options.Logger.Warn("the saved pending transactions have an interrupted write or damage",
-			"path", m.options.FS.PathJoin(m.options.DataDirectory, name), "ignored_bytes", ignoredBytes)
-	}
 }
 
 // Close releases the log. It follows HandOver and the end of Run.

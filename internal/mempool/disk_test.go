@@ -38,7 +38,7 @@ func TestOnlyNodeKeepsAcceptedTransactionsAcrossRestarts(t *testing.T) {
 		submitAll(t, crashed, fmt.Sprint(1, nonce, 0))
 		require.NoError(t, crashed.Replicate(t.Context(), toBytes(fmt.Sprint(1, nonce, 0))))
 	}
-	application.commitBlock(crashed, 1, crashed.options.Blocks.(*testBlocks).addBlock(1, "1 0 0"))
+	application.commitBlock(crashed, 1, crashed.options.Blocks.(*testBlocks).AddBlock(1, "1 0 0"))
 	stopped := startMempool(t, copySyncedFiles(crashed))
 	waitForReap(t, stopped, "1 1 0")
 	require.Empty(t, stopped.CountDrops())
@@ -55,7 +55,7 @@ func TestRestartsBeforeATakeoverRepeatNoCommit(t *testing.T) {
 		origin.SkipTo(newState(1))
 		origin = restartIdleMempool(t, origin)
 	}
-	origin.options.Blocks.(*testBlocks).addBlock(1, "committed")
+	origin.options.Blocks.(*testBlocks).AddBlock(1, "committed")
 	origin.SkipTo(newState(1))
 	origin.adoptOrphans(t.Context())
 	require.Equal(t, toBytes("pending"), origin.List(10))
@@ -68,7 +68,7 @@ func TestNodeAcceptsNothingThatItCannotSave(t *testing.T) {
 			options.FS, options.DataDirectory = vfs.Default, directory
 		}
 	})
-	origin, path := mempools[0], filepath.Join(directory, logDirectoryName)
+	origin, path := mempools[0], filepath.Join(directory, "stream")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	submitAll(t, origin, "1 0 0")
 	for _, hasOwnQuorum := range []bool{true, false} {
@@ -87,7 +87,7 @@ func TestPostponedTakeoverSurvivesACrash(t *testing.T) {
 	require.True(t, holder.storeBackups(p2p.ID{1}, toBytes("1 0 0"), 0))
 	disconnectOrigin(holder, 1)
 	require.Eventually(t, func() bool {
-		records, _, _ := streamlog.New(copySyncedFiles(holder).FS, logDirectoryName, nil).Load()
+		records, _, _ := streamlog.New(copySyncedFiles(holder).FS, "stream", nil).Load()
 		return len(records) > 0
 	}, p2ptest.Timeout, time.Millisecond)
 	waitForReap(t, startMempool(t, copySyncedFiles(holder)), "1 0 0")
@@ -97,13 +97,13 @@ func TestPostponedTakeoverSurvivesACrash(t *testing.T) {
 // node's own "x", "committed" and "y".
 func TestReleasedFileOpensWholeAndInOrder(t *testing.T) {
 	for flippedBits, expected := range [][]string{{"a", "b", "c", "d", "x", "y"}, {"a", "b", "c", "x", "y"}} {
-		content, err := os.ReadFile("testdata/mempool-0.3.0")
+		content, err := os.ReadFile("../pool/testdata/mempool-0.3.0")
 		require.NoError(t, err)
 		content[10] ^= byte(flippedBits)
 		options := newOptions(&plainApplication{})
 		options.FS, options.DataDirectory = vfs.Default, t.TempDir()
-		options.Blocks.(*testBlocks).addBlock(2, "committed")
-		path := filepath.Join(options.DataDirectory, releasedFileName)
+		options.Blocks.(*testBlocks).AddBlock(2, "committed")
+		path := filepath.Join(options.DataDirectory, "mempool")
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		migrated := New(p2ptest.NewHosts(t, 1)[0], options)
 		require.NoError(t, migrated.LoadPending())

@@ -14,31 +14,6 @@ import (
 
 const maxRememberedDrops = 100_000
 
-// DropReason says why a node stopped forwarding a transaction that it had accepted.
-type DropReason string
-
-// The reasons for a drop.
-const (
-	DropEvicted DropReason = "evicted"
-	DropExpired DropReason = "expired"
-	// DropInvalid means that the application refuses the transaction in the latest state.
-	DropInvalid DropReason = "invalid"
-	// DropNonceGap means that a lower nonce of the sender was dropped, or never arrived.
-	DropNonceGap DropReason = "nonce_gap"
-	// DropNonceUsed means that the nonce is used, and the node saw no block with the transaction.
-	DropNonceUsed DropReason = "nonce_used"
-)
-
-// DropReasons lists every DropReason.
-var DropReasons = []DropReason{DropEvicted, DropExpired, DropInvalid, DropNonceGap, DropNonceUsed}
-
-// Drop describes a dropped transaction. Another node may still hold and commit it.
-type Drop struct {
-	Reason DropReason
-	Detail string
-	Height int64
-}
-
 type dropLog struct {
 	recentDrops                *simplelru.LRU[chain.Hash, Drop]
 	dropCounts, unloggedCounts map[DropReason]uint64
@@ -119,15 +94,6 @@ func (m *Mempool) CountDrops() map[DropReason]uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return maps.Clone(m.dropCounts)
-}
-
-// Status is what a mempool knows about a transaction that it accepted. It is zero for any other.
-type Status struct {
-	// Transaction is set while it is pending, and must not be modified.
-	Transaction []byte
-	// MissingNonce is set while the transaction waits behind a nonce gap.
-	MissingNonce *uint64
-	Drop         *Drop
 }
 
 // GetStatus looks up a transaction by its SHA-256 hash.

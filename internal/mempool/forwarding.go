@@ -283,8 +283,7 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 		m.replication.handleReply(from, batch.BackupReply)
 		return nil
 	case batch.HashRequest != nil || batch.HashReply != nil:
-		m.handleHashMessage(from, &batch)
-		return nil
+		return m.history.HandleMessage(from, payload)
 	case batch.IsRelease:
 		m.removeReleased(from, batch.Transactions)
 		return nil

@@ -7,7 +7,6 @@ package mempool
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"log/slog"
 	"math"
@@ -21,37 +20,16 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	shared "github.com/haltsafe/haltsafe/internal/pool"
+	"github.com/haltsafe/haltsafe/internal/pool/replay"
 	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
-
-// The reasons for which the mempool, as opposed to the application, refuses a transaction.
-var (
-	ErrFull             = errors.New("mempool is full")
-	ErrCongested        = errors.New("node is congested")
-	ErrBusy             = errors.New("too many transactions are waiting to be checked")
-	ErrNoPeers          = errors.New("node has no peers")
-	ErrNoBackup         = errors.New("no peer has confirmed a backup")
-	ErrNotSaved         = errors.New("node cannot write transactions to its disk")
-	ErrMissingBlocks    = errors.New("node lacks blocks that may hold the transaction")
-	ErrTooLarge         = errors.New("transaction is too large")
-	ErrDuplicate        = errors.New("transaction is already in the mempool")
-	ErrCommitted        = errors.New("transaction was committed")
-	ErrNonceTaken       = errors.New("another transaction of the sender has this nonce")
-	ErrNonceGap         = errors.New("a lower nonce of the sender is missing")
-	ErrSenderLimit      = errors.New("sender has too many pending transactions")
-	ErrBalanceCommitted = errors.New("pending transactions of the sender leave too little balance")
-)
-
-// Application is the ABCI mempool connection. It may also implement fastpath.BatchChecker.
-type Application interface {
-	CheckTx(context.Context, *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error)
-}
 
 // Options configures a Mempool.
 type Options struct {
 	Config
 	Application Application
-	Blocks      Blocks
+	Blocks      replay.Blocks
 	// FS holds DataDirectory, which has the log of pending transactions.
 	FS            vfs.FS
 	DataDirectory string
@@ -86,8 +64,7 @@ type Mempool struct {
 	// hasUncheckedOrphans is set once an orphan is refused for a lack of skipped blocks.
 	hasUncheckedOrphans atomic.Bool
 	checkState
-	pruned prunedHashes
-	hashTransfer
+	history *replay.History
 
 	mutex sync.Mutex
 	pool
@@ -119,17 +96,25 @@ func New(host *p2p.Host, options Options) *Mempool {
 			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]*holderConnection{}, repairSignal: make(chan struct{}, 1),
 			seed: maphash.MakeSeed(),
 		},
-		demand:       demand{medianPriority: math.Inf(1)},
-		ordering:     newOrdering(),
-		pruned:       prunedHashes{signal: make(chan struct{}, 1)},
-		hashTransfer: hashTransfer{hashRequests: make(chan hashRequest, maxQueuedHashRequests)},
-		checkState:   checkState{recheckSignal: make(chan struct{}, 1)},
-		forwarding:   forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
-		inbox:        newInbox(), transit: transit{sentBytes: map[chain.Address]int{}},
+		demand:     demand{medianPriority: math.Inf(1)},
+		ordering:   newOrdering(),
+		checkState: checkState{recheckSignal: make(chan struct{}, 1)},
+		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
+		inbox:      newInbox(), transit: transit{sentBytes: map[chain.Address]int{}},
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
+	if m.checker != nil {
+		options.PrunedHashesPath = ""
+	}
+	m.history = replay.New(replay.Options{
+		Blocks: options.Blocks, Path: options.PrunedHashesPath, Host: host, Logger: options.Logger,
+		Send: func(peer p2p.ID, payload []byte) bool {
+			return host.Send(peer, transactionChannel, payload)
+		},
+		GetFirstRequiredHeight: m.getFirstRequiredHeight,
+	})
 	m.initializeFilter()
-	m.log = streamlog.New(options.FS, options.FS.PathJoin(options.DataDirectory, logDirectoryName), &m.mutex)
+	m.log = streamlog.New(options.FS, options.FS.PathJoin(options.DataDirectory, shared.LogDirectoryName), &m.mutex)
 	m.backups = newBackupStore(m.log)
 	host.Register(transactionChannel, transactionLimits, m.handleBatch)
 	host.OnPeerChange(m.handlePeerChange)
@@ -143,11 +128,7 @@ func (m *Mempool) Run(ctx context.Context) error {
 	goroutines.Go(func() { m.checkInBackground(ctx) })
 	goroutines.Go(func() { m.repairBackups(ctx) })
 	goroutines.Go(func() { m.adoptInBackground(ctx) })
-	goroutines.Go(func() { m.maintainPrunedHashes(ctx) })
-	if m.recordsPrunedHashes() {
-		goroutines.Go(func() { m.serveHashRequests(ctx) })
-		goroutines.Go(func() { m.fetchMissingHashes(ctx) })
-	}
+	goroutines.Go(func() { m.history.Run(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -203,6 +184,11 @@ func (m *Mempool) reapAfterNonces(nonces pendingNonces, targetBytes int64) [][]b
 	defer m.mutex.Unlock()
 	m.refreshNonces()
 	return m.selectForBlock(nonces, targetBytes, m.maxBlockGas)
+}
+
+// ReleaseBlocks is that of replay.History.
+func (m *Mempool) ReleaseBlocks(retainHeight int64) int64 {
+	return m.history.ReleaseBlocks(retainHeight)
 }
 
 // Size returns the number and total size of the pending transactions.

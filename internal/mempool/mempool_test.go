@@ -99,7 +99,7 @@ func startMempool(t testing.TB, options Options) *Mempool {
 	})[0]
 	mempool := New(host, options)
 	require.NoError(t, mempool.LoadPending())
-	mempool.SkipTo(newState(options.Blocks.(*testBlocks).getHeight()))
+	mempool.SkipTo(newState(options.Blocks.(*testBlocks).GetHeight()))
 	p2ptest.RunInBackground(t, mempool.Run)
 	p2ptest.Start(t, host)
 	return mempool

@@ -79,7 +79,7 @@ func (s *orderSimulation) checkPartOfInbox(t *testing.T, node *Mempool) {
 
 // proposeBlock requires that node offers the oldest uncommitted transactions, in order. The round may fail.
 func (s *orderSimulation) proposeBlock(t *testing.T, node *Mempool) {
-	if node.height < s.blocks.getHeight() {
+	if node.height < s.blocks.GetHeight() {
 		return
 	}
 	require.NoError(t, node.lockAfterRecheck(t.Context()))
@@ -94,15 +94,17 @@ func (s *orderSimulation) proposeBlock(t *testing.T, node *Mempool) {
 		observer.ObserveProposal(chain.Address{}, toBytes(texts...))
 	}
 	if s.random.IntN(4) > 0 {
-		s.committedCount += len(s.blocks.addBlock(int(node.height)+1, texts...))
+		s.committedCount += len(s.blocks.AddBlock(int(node.height)+1, texts...))
 	}
 }
 
-func (s *orderSimulation) applyBlocks(_ *testing.T, node *Mempool) {
+func (s *orderSimulation) applyBlocks(t *testing.T, node *Mempool) {
 	if s.random.IntN(36) == 0 {
-		node.SkipTo(newState(s.blocks.getHeight()))
+		node.SkipTo(newState(s.blocks.GetHeight()))
 	}
-	for _, block := range s.blocks.blocks[node.height:] {
+	for node.height < s.blocks.GetHeight() {
+		block, _, err := s.blocks.LoadBlock(node.height + 1)
+		require.NoError(t, err)
 		node.Update(newState(node.height+1), block.Transactions)
 		node.maxBlockBytes = 12 + s.random.IntN(2000) // The inbox must overflow at times.
 	}

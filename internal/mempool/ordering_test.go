@@ -150,7 +150,7 @@ func restartIdleMempool(t *testing.T, stopped *Mempool) *Mempool {
 
 func TestTakeoverKeepsTheOrderOfTheOrigin(t *testing.T) {
 	holder := restartIdleMempool(t, newHolder(t, &plainApplication{}, "a", "b", "c", "d"))
-	holder.options.Blocks.(*testBlocks).addBlock(1, "a")
+	holder.options.Blocks.(*testBlocks).AddBlock(1, "a")
 	holder.SkipTo(newState(1))
 	holder.adoptOrphans(t.Context())
 	require.Equal(t, toBytes("b", "c", "d"), holder.List(10))
@@ -160,7 +160,7 @@ func TestSkipInATakeoverKeepsTheOrder(t *testing.T) {
 	holder := newHolder(t, &plainApplication{}, "a", "b")
 	holder.markOrphaned(p2p.ID{1})
 	holder.admitTransactions(t.Context(), toBytes("a"), sourceBackup, 0)
-	holder.options.Blocks.(*testBlocks).addBlock(1)
+	holder.options.Blocks.(*testBlocks).AddBlock(1)
 	holder.SkipTo(newState(1))
 	for _, survivor := range []*Mempool{restartIdleMempool(t, holder), holder} {
 		survivor.adoptOrphans(t.Context())
@@ -175,7 +175,7 @@ func TestOrphanWaitsForAPredecessorThatNeedsSkippedBlocks(t *testing.T) {
 	holder.markOrphaned(p2p.ID{1})
 	holder.adoptOrphans(t.Context())
 	require.Empty(t, holder.List(10))
-	holder.options.Blocks.(*testBlocks).addBlock(1)
+	holder.options.Blocks.(*testBlocks).AddBlock(1)
 	holder.Update(newState(2), nil)
 	holder.adoptOrphans(t.Context())
 	require.Equal(t, toBytes("a", "b"), holder.List(10))
@@ -274,7 +274,7 @@ func TestSavedTransactionsPrecedeSubmissionsOnceSkippedBlocksArrive(t *testing.T
 	origin = restartIdleMempool(t, origin)
 	origin.SkipTo(newState(1))
 	origin.adoptOrphans(t.Context())
-	origin.options.Blocks.(*testBlocks).addBlock(1)
+	origin.options.Blocks.(*testBlocks).AddBlock(1)
 	origin.hasOwnQuorum.Store(true)
 	submitAll(t, origin, "b")
 	origin.Update(newState(2), nil)

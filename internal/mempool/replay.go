@@ -3,26 +3,16 @@ package mempool
 import (
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/store"
 	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 // maxRememberedCommits bounds the replay filter.
 const maxRememberedCommits = 1 << 16
-
-// Blocks is the part of store.Store that the mempool reads.
-type Blocks interface {
-	Base() int64
-	FindTransactionsFrom(hash chain.Hash, firstHeight int64) ([]store.Location, error)
-	LoadBlock(height int64) (*chain.Block, chain.BlockID, error)
-}
 
 // replayFilter keeps an application without nonces from executing the same bytes twice. The node that accepts a
 // transaction searches its stored blocks. From then on the transaction travels with the height up to which it is known
@@ -82,7 +72,6 @@ func (m *Mempool) filterExcerptReplays(excerpts []stream.Excerpt, nextHeight int
 
 // rememberCommits also removes them from the queues that no other step of Update prunes.
 func (m *Mempool) rememberCommits(committed [][]byte) {
-	sendSignal(m.pruned.signal)
 	for part := range slices.Chunk(committed, maxRememberedCommits) {
 		for _, transaction := range part {
 			m.committed.Add(maphash.Bytes(m.seed, transaction), m.height)
@@ -129,52 +118,6 @@ func (m *Mempool) moveToOrphans(moved *entry) *backup {
 	return m.backups.insertBackup(orphanOrigin, held)
 }
 
-// searchRetainedBlocks also returns the height below which only the database can rule out a commit.
-func (m *Mempool) searchRetainedBlocks(hash chain.Hash) (searchedHeight int64, err error) {
-	searchedHeight = max(m.pruned.recordedHeight.Load(), m.options.Blocks.Base())
-	locations, err := m.options.Blocks.FindTransactionsFrom(hash, searchedHeight)
-	if len(locations) > 0 {
-		return 0, ErrCommitted
-	}
-	if damage, isDamage := errors.AsType[store.Damage](err); isDamage {
-		searchedHeight = max(searchedHeight, damage.LastHeight+1)
-	} else if err != nil {
-		return 0, fmt.Errorf("%w; retry later or use another node: %w", ErrMissingBlocks, err)
-	}
-	return max(searchedHeight, m.options.Blocks.Base()), nil
-}
-
-// searchStoredBlocks returns ErrCommitted if a retained or pruned block holds transaction, and nil only if it is in no
-// block from firstHeight on.
-func (m *Mempool) searchStoredBlocks(transaction []byte, firstHeight int64) error {
-	// If the database is reopened with a lower recordedHeight, this one gives an error.
-	hash, database := hashTransaction(transaction), m.pruned.database.Load()
-	searchedHeight, err := m.searchRetainedBlocks(hash)
-	if err != nil {
-		return err
-	}
-	gaps := database.listGaps(heightRange{firstHeight, searchedHeight})
-	if err := m.searchPrunedHashes(database, hash); err != nil || len(gaps) == 0 {
-		return err
-	}
-	gap := gaps[len(gaps)-1]
-	err = fmt.Errorf("%w: it is asking its peers for heights %d to %d; retry later or use another node",
-		ErrMissingBlocks, gap.first, gap.end-1)
-	// A higher setting than necessary would expose transactions whose hashes a peer has.
-	switch {
-	case len(m.host.Peers()) == 0:
-		return fmt.Errorf("%w. No peer is connected; if the chain has no other node, see replay_check_height in "+
-			"docs/reference/mempool.md", err)
-	case m.isCopyingHashes.Load():
-		return fmt.Errorf("%w. The copy is in progress", err)
-	case m.unobtainableHeight.Load() != gap.end-1:
-		return fmt.Errorf("%w. Not every peer has answered yet, and those of an earlier release never do", err)
-	}
-	return fmt.Errorf("%w. No connected peer has height %d. If no other node has it, set "+
-		"mempool.replay_check_height = %d in node.toml, which can let earlier transactions execute again",
-		err, gap.end-1, gap.end)
-}
-
 // checkSkippedBlocks removes the orphans that blocks up to skippedHeight hold, and raises the checkedHeight of the
 // others if the store or the database has all the blocks that they need.
 func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skippedHeight int64) {
@@ -194,11 +137,7 @@ func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skip
 	for _, candidate := range orphans {
 		var err error
 		if candidate.checkedHeight < unreadHeight {
-			database := m.pruned.database.Load()
-			if len(database.listGaps(heightRange{candidate.checkedHeight + 1, unreadHeight + 1})) > 0 {
-				continue
-			}
-			err = m.searchPrunedHashes(database, hashTransaction(candidate.transaction))
+			err = m.history.SearchRecords(hashTransaction(candidate.transaction), candidate.checkedHeight+1, unreadHeight)
 		}
 		m.mutex.Lock()
 		if err == nil {
@@ -209,4 +148,19 @@ func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skip
 		}
 		m.mutex.Unlock()
 	}
+}
+
+// getFirstRequiredHeight returns ReplayCheckHeight, or the lowest skipped height that may hold an orphan.
+func (m *Mempool) getFirstRequiredHeight() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	height := m.options.ReplayCheckHeight
+	if orphans := m.backups.origins[orphanOrigin]; orphans != nil {
+		for _, held := range orphans.backups {
+			if held.transaction != nil && held.checkedHeight < m.skippedHeight {
+				height = min(height, held.checkedHeight+1)
+			}
+		}
+	}
+	return height
 }

@@ -2,59 +2,18 @@ package mempool
 
 import (
 	"fmt"
-	"slices"
-	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
-	"github.com/haltsafe/haltsafe/internal/store"
+	"github.com/haltsafe/haltsafe/internal/pool/replay/replaytest"
 )
 
-// testBlocks holds the blocks from height 1 on. A nil block is damaged.
-type testBlocks struct {
-	mutex  sync.Mutex
-	blocks []*chain.Block
-}
-
-func (b *testBlocks) addBlock(height int, texts ...string) [][]byte {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.blocks = append(b.blocks, make([]*chain.Block, max(0, height-len(b.blocks)))...)
-	b.blocks[height-1] = &chain.Block{Transactions: toBytes(texts...)}
-	return toBytes(texts...)
-}
-
-func (*testBlocks) Base() int64 { return 1 }
-
-func (b *testBlocks) getHeight() int64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return int64(len(b.blocks))
-}
-
-func (b *testBlocks) LoadBlock(height int64) (*chain.Block, chain.BlockID, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if height > int64(len(b.blocks)) || b.blocks[height-1] == nil {
-		return nil, chain.BlockID{}, store.Damage{FirstHeight: height, LastHeight: height}
-	}
-	return b.blocks[height-1], chain.BlockID{}, nil
-}
-
-func (b *testBlocks) FindTransactionsFrom(hash chain.Hash, firstHeight int64) (locations []store.Location, err error) {
-	for height := max(1, firstHeight); height <= b.getHeight(); height++ {
-		if block, _, loadErr := b.LoadBlock(height); loadErr != nil {
-			err = loadErr
-		} else if slices.Contains(chain.HashEachTransaction(block.Transactions), hash) {
-			locations = append(locations, store.Location{Height: height})
-		}
-	}
-	return locations, err
-}
+type testBlocks = replaytest.Blocks
 
 func forwardToProposer(t *testing.T, proposer *Mempool, nextHeight int64, texts ...string) {
 	require.NoError(t, proposer.handleBatch(p2p.ID{1}, chain.MustMarshal(&mempoolpb.Batch{
@@ -71,12 +30,12 @@ func startPlainMempool(t *testing.T, blocks *testBlocks) *Mempool {
 
 func TestCommitFromBeforeTheStartIsNotAcceptedAgain(t *testing.T) {
 	blocks := &testBlocks{}
-	blocks.addBlock(2, "stored")
+	blocks.AddBlock(2, "stored")
 	mempool := startPlainMempool(t, blocks)
 	results := mempool.SubmitBatch(t.Context(), toBytes("stored", "skipped"))
 	require.ErrorIs(t, results[0].Err, ErrCommitted)
 	require.ErrorIs(t, results[1].Err, ErrMissingBlocks)
-	blocks.addBlock(1, "skipped")
+	blocks.AddBlock(1, "skipped")
 	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("skipped"))[0].Err, ErrCommitted)
 	submitAll(t, mempool, "new")
 }
@@ -104,7 +63,7 @@ func TestPendingTransactionsWaitForSkippedBlocks(t *testing.T) {
 	mempool.SkipTo(newState(1))
 	waitForDrop(t, mempool, "pending")
 	require.Empty(t, mempool.Reap(1000))
-	blocks.addBlock(1, "committed")
+	blocks.AddBlock(1, "committed")
 	mempool.Update(newState(2), nil)
 	waitForReap(t, mempool, "pending")
 }
@@ -122,4 +81,29 @@ func TestBlockTakesOnlyRecheckedTransactions(t *testing.T) {
 	defer proposer.LockForCommit()()
 	proposer.Update(newState(remoteLifetimeBlocks+1), nil)
 	require.Empty(t, proposer.Reap(1000))
+}
+
+func TestOrphansGetHashesBelowReplayCheckHeight(t *testing.T) {
+	stores := []*testBlocks{{}, {}}
+	stores[0].AddBlock(3, "committed")
+	stores[0].AddBlock(4)
+	stores[1].AddBlock(4)
+	mempools, _ := startMempools(t, len(stores), func(index int, options *Options) {
+		options.Application, options.Blocks, options.PrunedHashesPath = &plainApplication{}, stores[index], t.TempDir()
+		options.ReplayCheckHeight = 1_000_000
+	})
+	mempool := mempools[1]
+	mempools[0].SkipTo(newState(4))
+	mempool.SkipTo(newState(4))
+	mempool.mutex.Lock()
+	for _, transaction := range toBytes("committed", "pending") {
+		mempool.backups.insertBackup(orphanOrigin, backup{transaction: transaction, addedHeight: 2, checkedHeight: 2})
+	}
+	mempool.mutex.Unlock()
+	require.Eventually(t, func() bool { return mempool.history.SearchBlocks(chain.Hash{}, 3) == nil },
+		30*time.Second, 10*time.Millisecond)
+	stores[1].AddBlock(5)
+	mempool.Update(newState(5), nil)
+	require.Eventually(t, func() bool { return len(mempool.List(2)) > 0 }, 30*time.Second, 10*time.Millisecond)
+	require.Equal(t, toBytes("pending"), mempool.List(2))
 }

@@ -129,7 +129,7 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 // retryUncheckedOrphans makes the orphans that lacked skipped blocks due, once a submission would lack none.
 func (m *Mempool) retryUncheckedOrphans() {
 	if !m.hasUncheckedOrphans.Load() ||
-		errors.Is(m.searchStoredBlocks(nil, m.options.ReplayCheckHeight), ErrMissingBlocks) {
+		errors.Is(m.history.SearchBlocks(hashTransaction(nil), m.options.ReplayCheckHeight), ErrMissingBlocks) {
 		return
 	}
 	m.takeoverMutex.Lock()

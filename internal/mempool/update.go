@@ -36,7 +36,7 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	isCurrent := !isSkip && m.options.IsCurrent()
 	index, isValidator := state.Validators.IndexOf(m.host.GetValidator())
 	m.hasOwnQuorum.Store(isValidator && state.Validators.HasQuorum(state.Validators.At(index).Power))
-	m.validators.Store(state.Validators)
+	m.history.SetState(state)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/pool"
 )
 
 var signOutcomeLabels = map[platform.SignOutcome]string{
@@ -75,7 +75,7 @@ func newMetrics(node *node) *metrics {
 	addFlag("at_halt_height", "1 once the node has stopped at its halt_height.", func() bool {
 		return node.getProgress().IsAtHaltHeight
 	})
-	for _, reason := range mempool.DropReasons {
+	for _, reason := range pool.DropReasons {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "mempool_dropped_total", Help: "Accepted transactions that this node has dropped.",
 			ConstLabels: prometheus.Labels{"reason": string(reason)},

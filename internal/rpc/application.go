@@ -10,7 +10,7 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmtversion "github.com/cometbft/cometbft/version"
 
-	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
@@ -76,7 +76,7 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 }
 
 func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
-	var result mempool.Result
+	var result pool.Result
 	err := s.runCheck(call, func(ctx context.Context) {
 		result = s.backend.Mempool.CheckTransaction(ctx, params.Transaction)
 	})

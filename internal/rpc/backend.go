@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -39,12 +39,12 @@ type Backend struct {
 	GetTrustProblem func() string
 }
 
-// Mempool is the part of mempool.Mempool that clients reach.
+// Mempool is the part of the pool that clients reach.
 type Mempool interface {
-	SubmitBatch(ctx context.Context, transactions [][]byte) []mempool.Result
-	CheckTransaction(ctx context.Context, transaction []byte) mempool.Result
+	SubmitBatch(ctx context.Context, transactions [][]byte) []pool.Result
+	CheckTransaction(ctx context.Context, transaction []byte) pool.Result
 	Replicate(ctx context.Context, transactions [][]byte) error
-	GetStatus(hash chain.Hash) mempool.Status
+	GetStatus(hash chain.Hash) pool.Status
 	Size() (count int, bytes int64)
 	List(limit int) [][]byte
 }

@@ -16,7 +16,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 )
@@ -50,14 +50,14 @@ func (b *transactionBatch) UnmarshalJSON(data []byte) error {
 }
 
 // submitBatch returns once the admitted transactions would survive the failure of this node.
-func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempool.Result, error) {
+func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]pool.Result, error) {
 	if s.readProgress().IsAtHaltHeight {
 		return nil, jsonrpc.NewServerError("%v, and accepts no transactions", s.checkLiveness())
 	}
 	if err := s.checkFollowsChain(); err != nil {
 		return nil, err
 	}
-	var results []mempool.Result
+	var results []pool.Result
 	err := s.runCheck(call, func(ctx context.Context) { results = s.backend.Mempool.SubmitBatch(ctx, transactions) })
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempo
 	if err := call.Wait(func() error { return s.backend.Mempool.Replicate(call, pending) }); err != nil {
 		for index, result := range results {
 			if result.IsPending() {
-				results[index] = mempool.Result{Err: fmt.Errorf("%w; the transaction may still commit", err)}
+				results[index] = pool.Result{Err: fmt.Errorf("%w; the transaction may still commit", err)}
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempo
 // submitTransaction also searches the blocks, if the transaction may have been submitted before.
 func (s *Server) submitTransaction(
 	call *jsonrpc.Call, transaction cmttypes.Tx,
-) (result mempool.Result, found searchResult, err error) {
+) (result pool.Result, found searchResult, err error) {
 	results, err := s.submitBatch(call, [][]byte{transaction})
 	if err != nil {
 		return result, found, err
@@ -93,7 +93,7 @@ func (s *Server) submitTransaction(
 	isNonceUsed := result.Err == nil && s.blocks.classifyCode(result.Response.Code) == fastpath.ClassNonceUsed
 	// An external application may refuse a replay with any code.
 	mayBeReplay := result.Err == nil && !result.Response.IsOK() && s.blocks.interpreter == nil
-	isKnown := errors.Is(result.Err, mempool.ErrDuplicate) || errors.Is(result.Err, mempool.ErrCommitted)
+	isKnown := errors.Is(result.Err, pool.ErrDuplicate) || errors.Is(result.Err, pool.ErrCommitted)
 	if isUnavailable(result.Err) {
 		return result, found, describeUnavailability(result.Err)
 	}
@@ -107,14 +107,14 @@ func (s *Server) submitTransaction(
 	}
 	found, err = s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
 	switch {
-	case errors.Is(result.Err, mempool.ErrDuplicate) && found.view == nil && s.readProgress().MayLackBlock:
+	case errors.Is(result.Err, pool.ErrDuplicate) && found.view == nil && s.readProgress().MayLackBlock:
 		err = nil // As for its first submission, only the pool matters.
 	case err != nil || found.view != nil:
 	case isNonceUsed && found.firstHeight > 1:
 		err = fmt.Errorf("the outcome of transaction %X is unknown: %s", transaction.Hash(), describePrunedNonce(found))
 	case isNonceUsed:
 		err = s.checkReplacedIsFailed(call, transaction, found)
-	case errors.Is(result.Err, mempool.ErrCommitted):
+	case errors.Is(result.Err, pool.ErrCommitted):
 		err = fmt.Errorf("%w: %w", errDuplicateTransaction, result.Err)
 	}
 	return result, found, err
@@ -123,15 +123,15 @@ func (s *Server) submitTransaction(
 // isUnavailable reports whether a refusal depends only on this node's load or links.
 func isUnavailable(err error) bool {
 	causes := []error{
-		mempool.ErrFull, mempool.ErrCongested, mempool.ErrBusy, mempool.ErrNoPeers, mempool.ErrNoBackup,
-		mempool.ErrNotSaved, mempool.ErrMissingBlocks, context.DeadlineExceeded,
+		pool.ErrFull, pool.ErrCongested, pool.ErrBusy, pool.ErrNoPeers, pool.ErrNoBackup,
+		pool.ErrNotSaved, pool.ErrMissingBlocks, context.DeadlineExceeded,
 	}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // describeUnavailability keeps the text of a write's timeout, since that transaction is pending and may commit.
 func describeUnavailability(err error) error {
-	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, mempool.ErrNotSaved) {
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, pool.ErrNotSaved) {
 		return errCheckTimeout
 	}
 	return jsonrpc.NewServerError("%v", err)
@@ -172,11 +172,11 @@ func (s *Server) broadcastBatch(call *jsonrpc.Call, params batchParams) (json.Ra
 		switch {
 		case result.Err == nil:
 			codes[index] = result.Response.Code
-		case errors.Is(result.Err, mempool.ErrTooLarge):
+		case errors.Is(result.Err, pool.ErrTooLarge):
 			codes[index] = rpcclient.CodeTooLarge
 		case isUnavailable(result.Err):
 			codes[index] = rpcclient.CodeUnavailable
-		case !result.IsPending() && !errors.Is(result.Err, mempool.ErrCommitted):
+		case !result.IsPending() && !errors.Is(result.Err, pool.ErrCommitted):
 			codes[index] = rpcclient.CodeRetry
 		}
 	}
@@ -221,7 +221,7 @@ func (s *Server) getCommitTimeout() time.Duration {
 }
 
 // isRefusedByState reports whether the application's refusal may be due to a block that this node lacks so far.
-func (s *Server) isRefusedByState(result mempool.Result) bool {
+func (s *Server) isRefusedByState(result pool.Result) bool {
 	return !result.IsPending() && s.blocks.classifyCode(result.Response.Code) == fastpath.ClassExecuted
 }
 

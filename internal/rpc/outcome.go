@@ -9,7 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
@@ -191,7 +191,7 @@ func describePrunedNonce(found searchResult) string {
 		"that retains more blocks, or give a height from before it was signed", found.formatHeights())
 }
 
-func describePending(status mempool.Status) (rpcclient.OutcomeStatus, string) {
+func describePending(status pool.Status) (rpcclient.OutcomeStatus, string) {
 	switch drop := status.Drop; {
 	case status.MissingNonce != nil:
 		return rpcclient.StatusPending, fmt.Sprintf(

@@ -35,9 +35,10 @@ type Batch struct {
 	// For an application without nonces: no block below this height holds the transactions. Zero if it is unknown.
 	NextHeight int64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
 	// The sender has dropped the transactions, and needs their backups no longer.
-	IsRelease   bool         `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
-	HashRequest *HashRequest `protobuf:"bytes,8,opt,name=hash_request,json=hashRequest,proto3" json:"hash_request,omitempty"`
-	HashReply   *HashReply   `protobuf:"bytes,9,opt,name=hash_reply,json=hashReply,proto3" json:"hash_reply,omitempty"`
+	IsRelease bool `protobuf:"varint,7,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	// These two make the batch a haltsafe.pool.HashMessage.
+	HashRequest []byte `protobuf:"bytes,8,opt,name=hash_request,json=hashRequest,proto3,oneof" json:"hash_request,omitempty"`
+	HashReply   []byte `protobuf:"bytes,9,opt,name=hash_reply,json=hashReply,proto3,oneof" json:"hash_reply,omitempty"`
 	// For an application without nonces, 44 bytes for each stream.Excerpt among the transactions: its ID, its predecessor's
 	// ID, and its big-endian number of transactions.
 	Links         []byte `protobuf:"bytes,11,opt,name=links,proto3" json:"links,omitempty"`
@@ -124,14 +125,14 @@ func (x *Batch) GetIsRelease() bool {
 	return false
 }
 
-func (x *Batch) GetHashRequest() *HashRequest {
+func (x *Batch) GetHashRequest() []byte {
 	if x != nil {
 		return x.HashRequest
 	}
 	return nil
 }
 
-func (x *Batch) GetHashReply() *HashReply {
+func (x *Batch) GetHashReply() []byte {
 	if x != nil {
 		return x.HashReply
 	}
@@ -141,210 +142,6 @@ func (x *Batch) GetHashReply() *HashReply {
 func (x *Batch) GetLinks() []byte {
 	if x != nil {
 		return x.Links
-	}
-	return nil
-}
-
-// HashRequest asks for the hash records of the blocks from first_height on, and below end_height.
-type HashRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	FirstHeight int64                  `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	EndHeight   int64                  `protobuf:"varint,3,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
-	// The number of bytes of the first record that the sender has already.
-	Offset        uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HashRequest) Reset() {
-	*x = HashRequest{}
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HashRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HashRequest) ProtoMessage() {}
-
-func (x *HashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
-func (*HashRequest) Descriptor() ([]byte, []int) {
-	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *HashRequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *HashRequest) GetFirstHeight() int64 {
-	if x != nil {
-		return x.FirstHeight
-	}
-	return 0
-}
-
-func (x *HashRequest) GetEndHeight() int64 {
-	if x != nil {
-		return x.EndHeight
-	}
-	return 0
-}
-
-func (x *HashRequest) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-// HashReply has no records if the sender lacks the first block.
-type HashReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// One for each consecutive block: the first 16 bytes of each transaction's hash.
-	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	// There is one record, and it lacks its end. Without a record: the sender may have the first block later.
-	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HashReply) Reset() {
-	*x = HashReply{}
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HashReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HashReply) ProtoMessage() {}
-
-func (x *HashReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HashReply.ProtoReflect.Descriptor instead.
-func (*HashReply) Descriptor() ([]byte, []int) {
-	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *HashReply) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *HashReply) GetRecords() [][]byte {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *HashReply) GetIsPartial() bool {
-	if x != nil {
-		return x.IsPartial
-	}
-	return false
-}
-
-// SavedBatch is a record of the file in which release 0.3.0 kept pending transactions.
-type SavedBatch struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// No block up to this height holds the transactions.
-	Height       int64    `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Transactions [][]byte `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// For a single transaction of a peer: the first 8 bytes of the hash of the pending one before it, or zeros.
-	Predecessor   []byte `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedBatch) Reset() {
-	*x = SavedBatch{}
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedBatch) ProtoMessage() {}
-
-func (x *SavedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedBatch.ProtoReflect.Descriptor instead.
-func (*SavedBatch) Descriptor() ([]byte, []int) {
-	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SavedBatch) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *SavedBatch) GetHeight() int64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *SavedBatch) GetTransactions() [][]byte {
-	if x != nil {
-		return x.Transactions
-	}
-	return nil
-}
-
-func (x *SavedBatch) GetPredecessor() []byte {
-	if x != nil {
-		return x.Predecessor
 	}
 	return nil
 }
@@ -359,7 +156,7 @@ type BackupReply struct {
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[4]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +168,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[4]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +181,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{4}
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BackupReply) GetBackupId() uint64 {
@@ -405,7 +202,7 @@ var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xab\x03\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\x99\x03\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
@@ -415,29 +212,14 @@ const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\vnext_height\x18\x06 \x01(\x03R\n" +
 	"nextHeight\x12\x1d\n" +
 	"\n" +
-	"is_release\x18\a \x01(\bR\tisRelease\x12@\n" +
-	"\fhash_request\x18\b \x01(\v2\x1d.haltsafe.mempool.HashRequestR\vhashRequest\x12:\n" +
+	"is_release\x18\a \x01(\bR\tisRelease\x12&\n" +
+	"\fhash_request\x18\b \x01(\fH\x00R\vhashRequest\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"hash_reply\x18\t \x01(\v2\x1b.haltsafe.mempool.HashReplyR\thashReply\x12\x14\n" +
-	"\x05links\x18\v \x01(\fR\x05linksJ\x04\b\n" +
-	"\x10\v\"w\n" +
-	"\vHashRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\ffirst_height\x18\x02 \x01(\x03R\vfirstHeight\x12\x1d\n" +
-	"\n" +
-	"end_height\x18\x03 \x01(\x03R\tendHeight\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\rR\x06offset\"T\n" +
-	"\tHashReply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1d\n" +
-	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"\x84\x01\n" +
-	"\n" +
-	"SavedBatch\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x03R\x06height\x12\"\n" +
-	"\ftransactions\x18\x03 \x03(\fR\ftransactions\x12 \n" +
-	"\vpredecessor\x18\x04 \x01(\fR\vpredecessor\"G\n" +
+	"hash_reply\x18\t \x01(\fH\x01R\thashReply\x88\x01\x01\x12\x14\n" +
+	"\x05links\x18\v \x01(\fR\x05linksB\x0f\n" +
+	"\r_hash_requestB\r\n" +
+	"\v_hash_replyJ\x04\b\n" +
+	"\x10\v\"G\n" +
 	"\vBackupReply\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStoredB9Z7github.com/haltsafe/haltsafe/internal/mempool/mempoolpbb\x06proto3"
@@ -454,23 +236,18 @@ func file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP() []byte {
 	return file_internal_mempool_mempoolpb_mempool_proto_rawDescData
 }
 
-var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_mempool_mempoolpb_mempool_proto_goTypes = []any{
 	(*Batch)(nil),       // 0: haltsafe.mempool.Batch
-	(*HashRequest)(nil), // 1: haltsafe.mempool.HashRequest
-	(*HashReply)(nil),   // 2: haltsafe.mempool.HashReply
-	(*SavedBatch)(nil),  // 3: haltsafe.mempool.SavedBatch
-	(*BackupReply)(nil), // 4: haltsafe.mempool.BackupReply
+	(*BackupReply)(nil), // 1: haltsafe.mempool.BackupReply
 }
 var file_internal_mempool_mempoolpb_mempool_proto_depIdxs = []int32{
-	4, // 0: haltsafe.mempool.Batch.backup_reply:type_name -> haltsafe.mempool.BackupReply
-	1, // 1: haltsafe.mempool.Batch.hash_request:type_name -> haltsafe.mempool.HashRequest
-	2, // 2: haltsafe.mempool.Batch.hash_reply:type_name -> haltsafe.mempool.HashReply
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 0: haltsafe.mempool.Batch.backup_reply:type_name -> haltsafe.mempool.BackupReply
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_mempool_mempoolpb_mempool_proto_init() }
@@ -478,13 +255,14 @@ func file_internal_mempool_mempoolpb_mempool_proto_init() {
 	if File_internal_mempool_mempoolpb_mempool_proto != nil {
 		return
 	}
+	file_internal_mempool_mempoolpb_mempool_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_mempool_mempoolpb_mempool_proto_rawDesc), len(file_internal_mempool_mempoolpb_mempool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

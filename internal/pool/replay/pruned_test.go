@@ -1,7 +1,8 @@
-package mempool
+package replay
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -11,25 +12,33 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/pool/replay/replaytest"
 )
 
+type testBlocks = replaytest.Blocks
+
+func hashText(text string) chain.Hash { return sha256.Sum256([]byte(text)) }
+
 // startPrunedHashes runs only the database in directory.
-func startPrunedHashes(t *testing.T, directory string, blocks *testBlocks) (mempool *Mempool, stop func()) {
-	mempool = &Mempool{options: newOptions(&plainApplication{}), pruned: prunedHashes{signal: make(chan struct{}, 1)}}
-	mempool.options.Blocks, mempool.options.PrunedHashesPath = blocks, directory
+func startPrunedHashes(t *testing.T, directory string, blocks *testBlocks) (history *History, stop func()) {
+	history = newHistory(t, p2ptest.NewHosts(t, 1)[0], blocks)
+	history.options.Path = directory
 	ctx, cancel := context.WithCancel(t.Context())
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { mempool.maintainPrunedHashes(ctx) })
+	goroutines.Go(func() { history.maintainPrunedHashes(ctx) })
 	t.Cleanup(goroutines.Wait)
-	return mempool, func() {
+	return history, func() {
 		cancel()
 		goroutines.Wait()
 	}
 }
 
-func countKnownCommits(t *testing.T, mempool *Mempool, texts ...string) (count int) {
-	for _, transaction := range toBytes(texts...) {
-		searchBlocks := func() error { return mempool.searchStoredBlocks(transaction, mempool.options.ReplayCheckHeight) }
+func countKnownCommits(t *testing.T, history *History, texts ...string) (count int) {
+	for _, text := range texts {
+		searchBlocks := func() error { return history.SearchBlocks(hashText(text), 0) }
 		err := searchBlocks()
 		for start := time.Now(); errors.Is(err, ErrMissingBlocks); err = searchBlocks() {
 			require.Less(t, time.Since(start), time.Minute, err)
@@ -62,24 +71,24 @@ func TestPrunedHashesSurviveRestartsAndDamage(t *testing.T) {
 	} {
 		t.Run(fault.pattern, func(t *testing.T) {
 			directory, blocks := t.TempDir(), &testBlocks{}
-			blocks.addBlock(2, texts...)
-			mempool, stop := startPrunedHashes(t, directory, blocks)
-			require.Eventually(t, func() bool { return mempool.ReleaseBlocks(3) == 3 }, time.Minute, time.Millisecond)
+			blocks.AddBlock(2, texts...)
+			history, stop := startPrunedHashes(t, directory, blocks)
+			require.Eventually(t, func() bool { return history.ReleaseBlocks(3) == 3 }, time.Minute, time.Millisecond)
 			stop()
 			blocks = &testBlocks{}
-			blocks.addBlock(1, "later")
-			mempool, stop = startPrunedHashes(t, directory, blocks)
-			require.Equal(t, len(texts), countKnownCommits(t, mempool, texts...))
-			require.Eventually(t, func() bool { return mempool.ReleaseBlocks(2) == 2 }, time.Minute, time.Millisecond)
+			blocks.AddBlock(1, "later")
+			history, stop = startPrunedHashes(t, directory, blocks)
+			require.Equal(t, len(texts), countKnownCommits(t, history, texts...))
+			require.Eventually(t, func() bool { return history.ReleaseBlocks(2) == 2 }, time.Minute, time.Millisecond)
 			stop()
 
 			paths, err := filepath.Glob(filepath.Join(directory, fault.pattern))
 			require.NoError(t, err)
 			require.NoError(t, fault.apply(paths[0]))
-			mempool, _ = startPrunedHashes(t, directory, &testBlocks{})
-			require.GreaterOrEqual(t, countKnownCommits(t, mempool, texts...), fault.minCount)
-			require.Equal(t, 1, countKnownCommits(t, mempool, "later"))
-			require.Zero(t, countKnownCommits(t, mempool, "new"))
+			history, _ = startPrunedHashes(t, directory, &testBlocks{})
+			require.GreaterOrEqual(t, countKnownCommits(t, history, texts...), fault.minCount)
+			require.Equal(t, 1, countKnownCommits(t, history, "later"))
+			require.Zero(t, countKnownCommits(t, history, "new"))
 		})
 	}
 }
@@ -87,53 +96,48 @@ func TestPrunedHashesSurviveRestartsAndDamage(t *testing.T) {
 func TestUnrecordedBlocksAreNotPruned(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	mempool, _ := startPrunedHashes(t, path, &testBlocks{})
-	require.Zero(t, mempool.ReleaseBlocks(3))
-	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("new"), 1), ErrMissingBlocks)
+	history, _ := startPrunedHashes(t, path, &testBlocks{})
+	require.Zero(t, history.ReleaseBlocks(3))
+	require.ErrorIs(t, history.SearchBlocks(hashText("new"), 1), ErrMissingBlocks)
 }
 
 func TestSubmissionSearchesOnlyUnrecordedBlocks(t *testing.T) {
 	const lastHeight = 3 * recordIntervalBlocks
 	directory, blocks := t.TempDir(), &testBlocks{}
 	for height := 2; height <= lastHeight; height++ {
-		blocks.addBlock(height, fmt.Sprint(height))
+		blocks.AddBlock(height, fmt.Sprint(height))
 	}
-	mempool, _ := startPrunedHashes(t, directory, blocks)
-	mempool.host = newIdleMempool(t, &plainApplication{}).host
-	mempool.mutex.Lock()
-	mempool.height = lastHeight
-	mempool.mutex.Unlock()
+	history, _ := startPrunedHashes(t, directory, blocks)
+	history.height.Store(lastHeight)
 	// The third signal is taken only once the first has been handled.
 	waitForRecording := func() {
 		for range 3 {
-			mempool.pruned.signal <- struct{}{}
+			history.signal <- struct{}{}
 		}
 	}
 	waitForRecording()
-	require.ErrorIs(t, mempool.searchStoredBlocks([]byte("1"), 1), ErrMissingBlocks)
-	blocks.addBlock(1, "1")
+	require.ErrorIs(t, history.SearchBlocks(hashText("1"), 1), ErrMissingBlocks)
+	blocks.AddBlock(1, "1")
 	waitForRecording()
 
 	// A search of this block would now fail.
-	blocks.mutex.Lock()
-	blocks.blocks[0] = nil
-	blocks.mutex.Unlock()
-	require.Equal(t, 3, countKnownCommits(t, mempool, "1", "600", fmt.Sprint(lastHeight), "new"))
+	blocks.DamageBlock(1)
+	require.Equal(t, 3, countKnownCommits(t, history, "1", "600", fmt.Sprint(lastHeight), "new"))
 }
 
 func TestLostJournalHidesNoRetainedTransaction(t *testing.T) {
 	const lastHeight = 3 * recordIntervalBlocks
 	directory, blocks := t.TempDir(), &testBlocks{}
 	for height := range lastHeight {
-		blocks.addBlock(height+1, fmt.Sprint(height+1))
+		blocks.AddBlock(height+1, fmt.Sprint(height+1))
 	}
-	mempool, stop := startPrunedHashes(t, directory, blocks)
-	isRecorded := func() bool { return mempool.ReleaseBlocks(lastHeight) == lastHeight }
+	history, stop := startPrunedHashes(t, directory, blocks)
+	isRecorded := func() bool { return history.ReleaseBlocks(lastHeight) == lastHeight }
 	require.Eventually(t, isRecorded, time.Minute, time.Millisecond)
 	stop()
 	journals, err := filepath.Glob(filepath.Join(directory, "*.log"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(journals[0]))
-	mempool, _ = startPrunedHashes(t, directory, blocks)
-	require.Equal(t, 1, countKnownCommits(t, mempool, "new", "1"))
+	history, _ = startPrunedHashes(t, directory, blocks)
+	require.Equal(t, 1, countKnownCommits(t, history, "new", "1"))
 }

@@ -1,6 +1,7 @@
-package mempool
+package replay
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,57 +12,74 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/pool/poolpb"
 )
 
-func startRecordingMempools(t *testing.T, stores ...*testBlocks) []*Mempool {
-	mempools, _ := startMempools(t, len(stores), func(index int, options *Options) {
-		options.Application, options.Blocks, options.PrunedHashesPath = &plainApplication{}, stores[index], t.TempDir()
+const testChannel p2p.Channel = 9
+
+var testLimits = p2p.Limits{Name: "hashes", MaxMessageBytes: MaxMessageBytes, MaxQueueBytes: 8 << 20}
+
+func newHistory(t *testing.T, host *p2p.Host, blocks Blocks) *History {
+	history := New(Options{
+		Blocks: blocks, Path: t.TempDir(), Host: host, Logger: slog.New(slog.DiscardHandler),
+		Send:                   func(peer p2p.ID, payload []byte) bool { return host.Send(peer, testChannel, payload) },
+		GetFirstRequiredHeight: func() int64 { return 0 },
 	})
-	for index, mempool := range mempools {
-		mempool.SkipTo(newState(stores[index].getHeight()))
+	host.Register(testChannel, testLimits, history.HandleMessage)
+	return history
+}
+
+func startHistories(t *testing.T, stores ...*testBlocks) (histories []*History) {
+	hosts := p2ptest.NewHosts(t, len(stores))
+	for index, host := range hosts {
+		history := newHistory(t, host, stores[index])
+		history.SetState(&chain.State{Height: stores[index].GetHeight()})
+		p2ptest.RunInBackground(t, func(ctx context.Context) error {
+			history.Run(ctx)
+			return nil
+		})
+		histories = append(histories, history)
 	}
-	return mempools
+	p2ptest.Start(t, hosts...)
+	return histories
 }
 
 func TestNodesCopyTheHashesOfMissingBlocks(t *testing.T) {
 	// The record of this block needs two messages.
-	texts := make([]string, maxBatchBytes/prunedHashSize+1)
+	texts := make([]string, maxReplyBytes/prunedHashSize+1)
 	for index := range texts {
 		texts[index] = fmt.Sprint(index)
 	}
 	stores := []*testBlocks{{}, {}, {}}
-	stores[0].addBlock(1, "first")
-	stores[0].addBlock(2, texts...)
-	stores[1].addBlock(3)
-	stores[1].addBlock(4, "last")
+	stores[0].AddBlock(1, "first")
+	stores[0].AddBlock(2, texts...)
+	stores[1].AddBlock(3)
+	stores[1].AddBlock(4, "last")
 	for _, blocks := range stores {
-		blocks.addBlock(5)
+		blocks.AddBlock(5)
 	}
-	for _, mempool := range startRecordingMempools(t, stores...) {
-		require.Zero(t, countKnownCommits(t, mempool, "new"))
-		require.Equal(t, 4, countKnownCommits(t, mempool, "first", texts[0], texts[len(texts)-1], "last"))
+	for _, history := range startHistories(t, stores...) {
+		require.Zero(t, countKnownCommits(t, history, "new"))
+		require.Equal(t, 4, countKnownCommits(t, history, "first", texts[0], texts[len(texts)-1], "last"))
 	}
 }
 
 func TestUnobtainableBlocksRefuseSubmissionsUntilExcluded(t *testing.T) {
 	blocks := &testBlocks{}
-	blocks.addBlock(2, "retained")
-	options := newOptions(&plainApplication{})
-	options.Blocks, options.PrunedHashesPath = blocks, t.TempDir()
-	mempool := startMempool(t, options)
-	mempool.Update(newState(10_000), nil)
-	require.Eventually(t, func() bool { return mempool.pruned.database.Load() != nil }, time.Minute, time.Millisecond)
-	err := mempool.SubmitBatch(t.Context(), toBytes("new"))[0].Err
+	blocks.AddBlock(2, "retained")
+	history := startHistories(t, blocks)[0]
+	history.SetState(&chain.State{Height: 10_000})
+	require.Eventually(t, func() bool { return history.database.Load() != nil }, time.Minute, time.Millisecond)
+	err := history.SearchBlocks(hashText("new"), 0)
 	require.ErrorIs(t, err, ErrMissingBlocks)
 	require.ErrorContains(t, err, "No peer is connected")
 	require.NotContains(t, err.Error(), "replay_check_height =")
-	require.Eventually(t, func() bool { return mempool.ReleaseBlocks(3) == 3 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return history.ReleaseBlocks(3) == 3 }, time.Minute, time.Millisecond)
 
-	options.ReplayCheckHeight, options.PrunedHashesPath = 2, t.TempDir()
-	require.Equal(t, 1, countKnownCommits(t, startMempool(t, options), "new", "retained"))
+	require.NoError(t, history.SearchBlocks(hashText("new"), 2))
+	require.ErrorIs(t, history.SearchBlocks(hashText("retained"), 2), ErrCommitted)
 }
 
 func TestDatabaseClaimsNoLostRecords(t *testing.T) {
@@ -93,18 +111,18 @@ func TestDatabaseClaimsNoLostRecords(t *testing.T) {
 
 func TestMalformedHashRepliesAreIgnored(t *testing.T) {
 	hosts := p2ptest.NewHosts(t, 2)
-	mempool, replies := New(hosts[0], newOptions(&plainApplication{})), make(chan *mempoolpb.HashReply, 1)
-	hosts[1].Register(transactionChannel, transactionLimits, func(from p2p.ID, payload []byte) error {
-		var request mempoolpb.Batch
+	history, replies := newHistory(t, hosts[0], &testBlocks{}), make(chan *poolpb.HashReply, 1)
+	hosts[1].Register(testChannel, testLimits, func(from p2p.ID, payload []byte) error {
+		var request poolpb.HashMessage
 		err, reply := request.UnmarshalVT(payload), <-replies
 		reply.Id = request.GetHashRequest().GetId()
-		hosts[1].Send(from, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{HashReply: reply}))
+		hosts[1].Send(from, testChannel, chain.MustMarshal(&poolpb.HashMessage{HashReply: reply}))
 		return err
 	})
 	p2ptest.Start(t, hosts...)
 	fetchRecords := func(isPartial bool, records ...[]byte) [][]byte {
-		replies <- &mempoolpb.HashReply{Records: records, IsPartial: isPartial}
-		fetched, isLacking := mempool.fetchRecords(t.Context(), hosts[1].ID(), heightRange{1, 3})
+		replies <- &poolpb.HashReply{Records: records, IsPartial: isPartial}
+		fetched, isLacking := history.fetchRecords(t.Context(), hosts[1].ID(), heightRange{1, 3})
 		require.Equal(t, len(records) == 0 && !isPartial, isLacking)
 		return fetched
 	}
@@ -118,9 +136,9 @@ func TestMalformedHashRepliesAreIgnored(t *testing.T) {
 }
 
 func TestRecordBelowFirstHeightIsRefusedWithoutDatabase(t *testing.T) {
-	mempool := startRecordingMempools(t, &testBlocks{})[0]
+	history := startHistories(t, &testBlocks{})[0]
 	for _, height := range []int64{0, -1} {
-		records, err := mempool.readRecords(nil, heightRange{height, 1})
+		records, err := history.readRecords(nil, heightRange{height, 1})
 		require.ErrorContains(t, err, "expected at least 1")
 		require.Empty(t, records)
 	}

@@ -1,9 +1,13 @@
-package mempool
+package pool
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
 
 // Config is the [mempool] table of node.toml. The pool limits cover the transactions submitted to
-// this node; those that peers forward have their own.
+// this node; those of other nodes have their own.
 type Config struct {
 	MaxTransactions     int `toml:"max_transactions"`
 	MaxBytes            int `toml:"max_bytes"`
@@ -22,8 +26,9 @@ func (c Config) Validate() error {
 	switch {
 	case c.MaxTransactions < 1:
 		return fmt.Errorf("mempool.max_transactions is %d, expected at least 1", c.MaxTransactions)
-	case c.MaxTransactionBytes < 1 || c.MaxTransactionBytes > maxBatchBytes:
-		return fmt.Errorf("mempool.max_transaction_bytes is %d, expected 1 to %d", c.MaxTransactionBytes, maxBatchBytes)
+	case c.MaxTransactionBytes < 1 || c.MaxTransactionBytes > stream.MaxTransactionBytes:
+		return fmt.Errorf("mempool.max_transaction_bytes is %d, expected 1 to %d", c.MaxTransactionBytes,
+			stream.MaxTransactionBytes)
 	case c.ReplayCheckHeight < 0:
 		return fmt.Errorf("mempool.replay_check_height is %d, expected at least 0", c.ReplayCheckHeight)
 	case c.MaxBytes < c.MaxTransactionBytes:

@@ -1,22 +1,28 @@
-package mempool
+package replay
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/pool/poolpb"
 )
 
 const (
+	// MaxMessageBytes bounds a message, of which the records take maxReplyBytes.
+	MaxMessageBytes     = maxReplyBytes + 4<<10
+	maxReplyBytes       = 1 << 20
+	maxReplyRecords     = maxReplyBytes / 32
+	recordOverheadBytes = 4
+
 	gapCheckInterval = 250 * time.Millisecond
 	// hashReplyTimeout allows for the queue of the channel, and a full message at 10 Mbit/s.
 	hashReplyTimeout = 5 * time.Second
@@ -43,99 +49,97 @@ type hashRequest struct {
 	id      uint64
 	heights heightRange
 	offset  uint32
-	replies chan *mempoolpb.HashReply
+	replies chan *poolpb.HashReply
 }
 
-func (m *Mempool) handleHashMessage(from p2p.ID, batch *mempoolpb.Batch) {
-	if wire := batch.HashRequest; wire != nil {
+// HandleMessage takes what a peer has passed to Options.Send.
+func (h *History) HandleMessage(from p2p.ID, payload []byte) error {
+	var message poolpb.HashMessage
+	counts, err := protolimit.CountElements(&message, payload)
+	if err != nil {
+		return err
+	}
+	if counts.Strings > maxReplyRecords {
+		return fmt.Errorf("hash reply has %d records, limit is %d", counts.Strings, maxReplyRecords)
+	}
+	if err := message.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	if wire := message.HashRequest; wire != nil {
 		heights := heightRange{wire.FirstHeight, wire.EndHeight}
 		select {
-		case m.hashRequests <- hashRequest{peer: from, id: wire.Id, heights: heights, offset: wire.Offset}:
+		case h.hashRequests <- hashRequest{peer: from, id: wire.Id, heights: heights, offset: wire.Offset}:
 		default:
-			m.sendHashReply(from, &mempoolpb.HashReply{Id: wire.Id, IsPartial: true})
+			h.sendHashReply(from, &poolpb.HashReply{Id: wire.Id, IsPartial: true})
 		}
-	} else if sent := m.sentHashRequest.Load(); sent != nil && sent.peer == from && sent.id == batch.HashReply.Id {
+	} else if sent := h.sentHashRequest.Load(); sent != nil && sent.peer == from && sent.id == message.HashReply.GetId() {
 		select {
-		case sent.replies <- proto.CloneOf(batch.HashReply):
+		case sent.replies <- message.HashReply:
 		default:
 		}
 	}
+	return nil
 }
 
-func (m *Mempool) sendHashReply(peer p2p.ID, reply *mempoolpb.HashReply) {
-	m.host.Send(peer, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{HashReply: reply}))
+func (h *History) sendHashReply(peer p2p.ID, reply *poolpb.HashReply) {
+	h.options.Send(peer, chain.MustMarshal(&poolpb.HashMessage{HashReply: reply}))
 }
 
 // serveHashRequests reads for at most half of the time.
-func (m *Mempool) serveHashRequests(ctx context.Context) {
+func (h *History) serveHashRequests(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case request := <-m.hashRequests:
-			startTime, reply := time.Now(), &mempoolpb.HashReply{Id: request.id}
-			request.heights.end = min(request.heights.end, m.getHeight()+1)
-			database := m.pruned.database.Load()
-			reply.IsPartial = database == nil || m.isCopyingHashes.Load()
+		case request := <-h.hashRequests:
+			startTime, reply := time.Now(), &poolpb.HashReply{Id: request.id}
+			request.heights.end = min(request.heights.end, h.height.Load()+1)
+			database := h.database.Load()
+			reply.IsPartial = database == nil || h.isCopyingHashes.Load()
 			// The peer asks another node for what this one cannot read.
-			reply.Records, _ = m.readRecords(database, request.heights)
+			reply.Records, _ = h.readRecords(database, request.heights)
 			if len(reply.Records) > 0 {
 				remainder := reply.Records[0][min(int(request.offset), len(reply.Records[0])):]
-				reply.Records[0], reply.IsPartial = remainder[:min(len(remainder), maxBatchBytes)], len(remainder) > maxBatchBytes
+				reply.Records[0], reply.IsPartial = remainder[:min(len(remainder), maxReplyBytes)], len(remainder) > maxReplyBytes
 			}
-			m.sendHashReply(request.peer, reply)
+			h.sendHashReply(request.peer, reply)
 			platform.Sleep(ctx, time.Since(startTime))
 		}
 	}
 }
 
-func (m *Mempool) fetchMissingHashes(ctx context.Context) {
+func (h *History) fetchMissingHashes(ctx context.Context) {
 	for platform.Sleep(ctx, gapCheckInterval) {
-		database := m.pruned.database.Load()
-		searchedHeight, err := m.searchRetainedBlocks(chain.Hash{})
+		database := h.database.Load()
+		searchedHeight, err := h.searchRetainedBlocks(chain.Hash{})
 		if database == nil || err != nil {
 			continue
 		}
-		required := heightRange{m.getFirstRequiredHeight(), searchedHeight}
+		required := heightRange{h.options.GetFirstRequiredHeight(), searchedHeight}
 		gaps := database.listGaps(required)
 		// Pending transactions need only the latest gap.
 		for index, gap := range slices.Backward(gaps) {
-			unobtainableHeight, err := m.fillGap(ctx, database, gap)
+			unobtainableHeight, err := h.fillGap(ctx, database, gap)
 			if index == len(gaps)-1 {
-				m.unobtainableHeight.Store(unobtainableHeight)
+				h.unobtainableHeight.Store(unobtainableHeight)
 			}
 			if err != nil && ctx.Err() == nil {
-				m.pruned.detectDamage(err)
-				m.reportRecordFailure(ctx, err)
+				h.detectDamage(err)
+				h.reportRecordFailure(ctx, err)
 			}
 		}
 		if slices.Equal(gaps, database.listGaps(required)) {
-			m.isCopyingHashes.Store(false)
+			h.isCopyingHashes.Store(false)
 		}
 	}
-}
-
-// getFirstRequiredHeight returns ReplayCheckHeight, or the lowest skipped height that may hold an orphan.
-func (m *Mempool) getFirstRequiredHeight() int64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	height := m.options.ReplayCheckHeight
-	if orphans := m.backups.origins[orphanOrigin]; orphans != nil {
-		for _, held := range orphans.backups {
-			if held.transaction != nil && held.checkedHeight < m.skippedHeight {
-				height = min(height, held.checkedHeight+1)
-			}
-		}
-	}
-	return height
 }
 
 // listHashSources returns this node, and then its peers by descending voting power. No header proves a record, so it
 // comes from a validator if possible, which could as well repeat a transaction in its own block.
-func (m *Mempool) listHashSources() []p2p.ID {
-	peers, sources := slices.Clone(m.host.Peers()), []p2p.ID{m.host.ID()}
+func (h *History) listHashSources() []p2p.ID {
+	peers, sources := slices.Clone(h.options.Host.Peers()), []p2p.ID{h.options.Host.ID()}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	if validators := m.validators.Load(); validators != nil {
+	if validators := h.validators.Load(); validators != nil {
 		slices.SortStableFunc(peers, func(a, b p2p.Peer) int {
 			return cmp.Compare(validators.GetPower(b.Validator), validators.GetPower(a.Validator))
 		})
@@ -147,12 +151,12 @@ func (m *Mempool) listHashSources() []p2p.ID {
 }
 
 // fillGap takes from each source in turn what it has of the rest of gap. It has the results of splitGap.
-func (m *Mempool) fillGap(ctx context.Context, database *hashDatabase, gap heightRange) (int64, error) {
-	for sources := m.listHashSources(); len(sources) > 0 && len(database.listGaps(gap)) > 0 && ctx.Err() == nil; {
+func (h *History) fillGap(ctx context.Context, database *hashDatabase, gap heightRange) (int64, error) {
+	for sources := h.listHashSources(); len(sources) > 0 && len(database.listGaps(gap)) > 0 && ctx.Err() == nil; {
 		var records [][]byte
-		if sources[0] == m.host.ID() {
-			records, _ = m.readRecords(database, gap)
-		} else if records, _ = m.fetchRecords(ctx, sources[0], gap); len(records) == 0 {
+		if sources[0] == h.options.Host.ID() {
+			records, _ = h.readRecords(database, gap)
+		} else if records, _ = h.fetchRecords(ctx, sources[0], gap); len(records) == 0 {
 			platform.Sleep(ctx, hashRetryDelay)
 		}
 		if len(records) == 0 {
@@ -168,17 +172,17 @@ func (m *Mempool) fillGap(ctx context.Context, database *hashDatabase, gap heigh
 	if len(database.listGaps(gap)) == 0 {
 		return 0, nil
 	}
-	return m.splitGap(ctx, database, gap)
+	return h.splitGap(ctx, database, gap)
 }
 
 // splitGap handles a gap whose first block no source has. If a peer has the last one, it bisects for the start of that
 // peer's records and copies the first, after which the next fillGap continues. It returns the height of the last block
 // if there are peers and all answer that they lack it, or else zero.
-func (m *Mempool) splitGap(ctx context.Context, database *hashDatabase, gap heightRange) (int64, error) {
-	peers, lackingCount := m.listHashSources()[1:], 0
+func (h *History) splitGap(ctx context.Context, database *hashDatabase, gap heightRange) (int64, error) {
+	peers, lackingCount := h.listHashSources()[1:], 0
 	for _, peer := range peers {
 		missingHeight, availableHeight := gap.first, gap.end-1
-		firstRecords, isLacking := m.fetchRecords(ctx, peer, heightRange{availableHeight, gap.end})
+		firstRecords, isLacking := h.fetchRecords(ctx, peer, heightRange{availableHeight, gap.end})
 		if isLacking {
 			lackingCount++
 		}
@@ -187,7 +191,7 @@ func (m *Mempool) splitGap(ctx context.Context, database *hashDatabase, gap heig
 		}
 		for availableHeight-missingHeight > 1 && ctx.Err() == nil {
 			height := missingHeight + (availableHeight-missingHeight)/2
-			if records, _ := m.fetchRecords(ctx, peer, heightRange{height, height + 1}); len(records) > 0 {
+			if records, _ := h.fetchRecords(ctx, peer, heightRange{height, height + 1}); len(records) > 0 {
 				availableHeight, firstRecords = height, records
 			} else {
 				missingHeight = height
@@ -203,21 +207,21 @@ func (m *Mempool) splitGap(ctx context.Context, database *hashDatabase, gap heig
 
 // fetchRecords returns the whole records of the first blocks of heights, or else whether peer has answered that it
 // lacks the first.
-func (m *Mempool) fetchRecords(ctx context.Context, peer p2p.ID, heights heightRange) (_ [][]byte, isLacking bool) {
+func (h *History) fetchRecords(ctx context.Context, peer p2p.ID, heights heightRange) (_ [][]byte, isLacking bool) {
 	isMalformed := func(record []byte) bool { return len(record)%prunedHashSize != 0 }
 	for firstRecord := []byte(nil); len(firstRecord) < maxRecordBytes; {
-		reply := m.requestHashes(ctx, peer, heights, len(firstRecord))
+		reply := h.requestHashes(ctx, peer, heights, len(firstRecord))
 		records := reply.GetRecords()
 		if len(records) == 0 {
 			return nil, reply != nil && !reply.IsPartial
 		}
 		if int64(len(records)) > heights.end-heights.first ||
-			slices.ContainsFunc(records, isMalformed) || reply.IsPartial && len(records[0]) != maxBatchBytes {
+			slices.ContainsFunc(records, isMalformed) || reply.IsPartial && len(records[0]) != maxReplyBytes {
 			break
 		}
 		if firstRecord = append(firstRecord, records[0]...); !reply.IsPartial {
 			records[0] = firstRecord
-			m.isCopyingHashes.Store(true)
+			h.isCopyingHashes.Store(true)
 			return records, false
 		}
 	}
@@ -225,13 +229,13 @@ func (m *Mempool) fetchRecords(ctx context.Context, peer p2p.ID, heights heightR
 }
 
 // requestHashes returns nil if peer does not reply.
-func (m *Mempool) requestHashes(
+func (h *History) requestHashes(
 	ctx context.Context, peer p2p.ID, heights heightRange, offset int,
-) *mempoolpb.HashReply {
-	request := &hashRequest{peer: peer, id: rand.Uint64(), replies: make(chan *mempoolpb.HashReply, 1)}
-	m.sentHashRequest.Store(request)
-	defer m.sentHashRequest.Store(nil)
-	if m.host.Send(peer, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{HashRequest: &mempoolpb.HashRequest{
+) *poolpb.HashReply {
+	request := &hashRequest{peer: peer, id: rand.Uint64(), replies: make(chan *poolpb.HashReply, 1)}
+	h.sentHashRequest.Store(request)
+	defer h.sentHashRequest.Store(nil)
+	if h.options.Send(peer, chain.MustMarshal(&poolpb.HashMessage{HashRequest: &poolpb.HashRequest{
 		Id: request.id, FirstHeight: heights.first, EndHeight: heights.end, Offset: uint32(offset),
 	}})) {
 		select {

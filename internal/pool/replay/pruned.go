@@ -1,4 +1,4 @@
-package mempool
+package replay
 
 import (
 	"context"
@@ -31,26 +31,24 @@ type prunedHashes struct {
 	isDamaged atomic.Bool
 	// The blocks below releasedHeight wait for pruning, and those below recordedHeight are durably in the database.
 	releasedHeight, recordedHeight atomic.Int64
-	signal                         chan struct{}
+	signal                         platform.Signal
 }
 
-func (m *Mempool) recordsPrunedHashes() bool {
-	return m.checker == nil && m.options.PrunedHashesPath != ""
-}
+func (h *History) hasDatabase() bool { return h.options.Path != "" }
 
 // ReleaseBlocks returns the height, at most retainHeight, below which blocks may be pruned now. It does not block.
-func (m *Mempool) ReleaseBlocks(retainHeight int64) int64 {
-	if !m.recordsPrunedHashes() {
+func (h *History) ReleaseBlocks(retainHeight int64) int64 {
+	if !h.hasDatabase() {
 		return retainHeight
 	}
-	m.pruned.releasedHeight.Store(retainHeight)
-	sendSignal(m.pruned.signal)
-	return min(retainHeight, m.pruned.recordedHeight.Load())
+	h.releasedHeight.Store(retainHeight)
+	h.signal.Send()
+	return min(retainHeight, h.recordedHeight.Load())
 }
 
 // searchPrunedHashes must follow the search of the store, which may prune a block meanwhile.
-func (m *Mempool) searchPrunedHashes(database *hashDatabase, hash chain.Hash) error {
-	if !m.recordsPrunedHashes() {
+func (h *History) searchPrunedHashes(database *hashDatabase, hash chain.Hash) error {
+	if !h.hasDatabase() {
 		return nil
 	}
 	isCommitted, err := false, leveldb.ErrClosed
@@ -63,63 +61,63 @@ func (m *Mempool) searchPrunedHashes(database *hashDatabase, hash chain.Hash) er
 	case err == nil:
 		return nil
 	}
-	m.pruned.detectDamage(err)
+	h.detectDamage(err)
 	return fmt.Errorf("%w; retry later or use another node: read %s: %w",
-		ErrMissingBlocks, m.options.PrunedHashesPath, err)
+		ErrMissingBlocks, h.options.Path, err)
 }
 
 // detectDamage has the database repaired if err reports corruption.
 func (p *prunedHashes) detectDamage(err error) {
 	if leveldberrors.IsCorrupted(err) {
 		p.isDamaged.Store(true)
-		sendSignal(p.signal)
+		p.signal.Send()
 	}
 }
 
 // maintainPrunedHashes never stops the node: a failure only suspends pruning and submissions.
-func (m *Mempool) maintainPrunedHashes(ctx context.Context) {
-	for m.recordsPrunedHashes() && ctx.Err() == nil {
-		if err := m.recordReleasedBlocks(ctx); err != nil {
-			m.reportRecordFailure(ctx, err)
+func (h *History) maintainPrunedHashes(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := h.recordReleasedBlocks(ctx); err != nil {
+			h.reportRecordFailure(ctx, err)
 		}
 	}
 }
 
 // reportRecordFailure also delays the next attempt.
-func (m *Mempool) reportRecordFailure(ctx context.Context, err error) {
-	m.options.Logger.Error("cannot record the hashes of committed transactions", "path", m.options.PrunedHashesPath,
+func (h *History) reportRecordFailure(ctx context.Context, err error) {
+	h.options.Logger.Error("cannot record the hashes of committed transactions", "path", h.options.Path,
 		"error", err)
 	platform.Sleep(ctx, reopenInterval)
 }
 
-func (m *Mempool) recordReleasedBlocks(ctx context.Context) error {
-	database, err := openHashDatabase(m.options.PrunedHashesPath, m.pruned.isDamaged.Swap(false), m.options.Logger)
+func (h *History) recordReleasedBlocks(ctx context.Context) error {
+	database, err := openHashDatabase(h.options.Path, h.isDamaged.Swap(false), h.options.Logger)
 	if err != nil {
 		return err
 	}
 	// A restored or truncated database opens without an error, and may lack retained blocks.
-	m.pruned.recordedHeight.Store(0)
-	m.pruned.database.Store(database)
-	for err == nil && waitForSignal(ctx, m.pruned.signal) && !m.pruned.isDamaged.Load() {
+	h.recordedHeight.Store(0)
+	h.database.Store(database)
+	for err == nil && h.signal.Wait(ctx) && !h.isDamaged.Load() {
 		startTime := time.Now()
-		err = m.recordBatch(database)
+		err = h.recordBatch(database)
 		platform.Sleep(ctx, time.Since(startTime)) // This leaves the disk to the blocks for half of the time.
 	}
-	m.pruned.detectDamage(err)
-	m.pruned.database.Store(nil)
+	h.detectDamage(err)
+	h.database.Store(nil)
 	return errors.Join(err, database.Close())
 }
 
-func (m *Mempool) recordBatch(database *hashDatabase) error {
-	releasedHeight := m.pruned.releasedHeight.Load()
-	height := max(m.pruned.recordedHeight.Load(), m.options.Blocks.Base())
-	endHeight := max(height, releasedHeight, m.getHeight()/recordIntervalBlocks*recordIntervalBlocks)
+func (h *History) recordBatch(database *hashDatabase) error {
+	releasedHeight := h.releasedHeight.Load()
+	height := max(h.recordedHeight.Load(), h.options.Blocks.Base())
+	endHeight := max(height, releasedHeight, h.height.Load()/recordIntervalBlocks*recordIntervalBlocks)
 	gaps := database.listGaps(heightRange{height, endHeight})
 	if len(gaps) == 0 {
-		m.pruned.recordedHeight.Store(endHeight)
+		h.recordedHeight.Store(endHeight)
 		return nil
 	}
-	records, readErr := m.readRecords(database, gaps[0])
+	records, readErr := h.readRecords(database, gaps[0])
 	if err := database.writeRecords(gaps[0].first, records); err != nil {
 		return err
 	}
@@ -132,21 +130,21 @@ func (m *Mempool) recordBatch(database *hashDatabase) error {
 	case readErr != nil:
 		return readErr
 	}
-	m.pruned.recordedHeight.Store(height)
+	h.recordedHeight.Store(height)
 	if height < endHeight {
-		sendSignal(m.pruned.signal)
+		h.signal.Send()
 	}
 	return nil
 }
 
-// readRecords returns the records of the first blocks of heights: at most maxBatchBytes, or one larger record. An error
+// readRecords returns the records of the first blocks of heights: at most maxReplyBytes, or one larger record. An error
 // concerns the block after them.
-func (m *Mempool) readRecords(database *hashDatabase, heights heightRange) (records [][]byte, err error) {
+func (h *History) readRecords(database *hashDatabase, heights heightRange) (records [][]byte, err error) {
 	deadline, byteCount := time.Now().Add(maxRecordReadTime), 0
-	for height := heights.first; height < heights.end && len(records) < maxBatchTransactions; height++ {
-		record, err := m.readRecord(database, height)
-		byteCount += len(record) + transactionOverheadBytes
-		if err != nil || len(records) > 0 && byteCount > maxBatchBytes {
+	for height := heights.first; height < heights.end && len(records) < maxReplyRecords; height++ {
+		record, err := h.readRecord(database, height)
+		byteCount += len(record) + recordOverheadBytes
+		if err != nil || len(records) > 0 && byteCount > maxReplyBytes {
 			return records, err
 		}
 		if records = append(records, record); time.Now().After(deadline) {
@@ -156,16 +154,16 @@ func (m *Mempool) readRecords(database *hashDatabase, heights heightRange) (reco
 	return records, nil
 }
 
-func (m *Mempool) readRecord(database *hashDatabase, height int64) (record []byte, err error) {
+func (h *History) readRecord(database *hashDatabase, height int64) (record []byte, err error) {
 	if height < 1 {
 		return nil, fmt.Errorf("height is %d, expected at least 1", height)
 	}
 	if len(database.listGaps(heightRange{height, height + 1})) == 0 {
 		record, err = database.loadRecord(height)
-		m.pruned.detectDamage(err)
+		h.detectDamage(err)
 		return record, err
 	}
-	block, _, err := m.options.Blocks.LoadBlock(height)
+	block, _, err := h.options.Blocks.LoadBlock(height)
 	if err != nil {
 		return nil, err
 	}
