@@ -23,6 +23,21 @@ func (a *Application) RecheckTransactions(transactions [][]byte) []fastpath.Admi
 	return admissions
 }
 
+// VerifyTransactions implements fastpath.Verifier.
+func (a *Application) VerifyTransactions(transactions [][]byte, maxBadSignatureCount int) []bool {
+	domain, verdicts := a.getDomain(), make([]bool, 0, len(transactions))
+	if domain == (transaction.Domain{}) {
+		return nil
+	}
+	for _, code := range computeStaticCodes(domain, transactions, maxBadSignatureCount) {
+		if code == transaction.CodeNotExecuted {
+			break
+		}
+		verdicts = append(verdicts, code == transaction.CodeOK)
+	}
+	return verdicts
+}
+
 // ClassifyCode implements fastpath.ResultInterpreter.
 func (a *Application) ClassifyCode(code uint32) fastpath.CodeClass {
 	return transaction.ClassifyCode(code)

@@ -44,6 +44,13 @@ type BatchChecker interface {
 	RecheckTransactions(transactions [][]byte) []Admission
 }
 
+// Verifier runs the checks that need no state, so that every node gets the same verdicts.
+type Verifier interface {
+	// VerifyTransactions reports whether the encoding, chain and signature of each transaction are valid. The result
+	// ends after maxBadSignatureCount bad signatures, and is empty before InitChain.
+	VerifyTransactions(transactions [][]byte, maxBadSignatureCount int) []bool
+}
+
 // Preverifier overlaps signature verification with voting.
 type Preverifier interface {
 	// PreverifyBlock starts verifying transactions and returns at once.

@@ -1,0 +1,22 @@
+package meshnet
+
+import (
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/lane/tree"
+	"github.com/haltsafe/haltsafe/internal/pool"
+)
+
+// OpenPool returns the node's pool, and registers its lanes. It is called once, before Run.
+func (n *Network) OpenPool(options pool.Options) (*pool.Pool, error) {
+	return pool.Open(options, pool.Network{
+		Host: n.host, Post: n.loop.Post,
+		NewLanes: func(receiver lane.Pool) lane.Service {
+			return lane.New(n.loop.Mesh, receiver, func(listener batch.Listener) batch.Transport {
+				return tree.New(n.loop.Mesh, listener)
+			})
+		},
+		OnBatch: func(batch.Reference, [][]byte, []chain.Hash) {},
+	})
+}

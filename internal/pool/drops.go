@@ -1,0 +1,63 @@
+package pool
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const maxRememberedDrops = 100_000
+
+type dropLog struct {
+	recentDrops                *simplelru.LRU[chain.Hash, Drop]
+	dropCounts, unloggedCounts map[DropReason]uint64
+}
+
+func newDropLog() dropLog {
+	recent, _ := simplelru.NewLRU[chain.Hash, Drop](maxRememberedDrops, nil) // It fails only for a size below 1.
+	return dropLog{recentDrops: recent, dropCounts: map[DropReason]uint64{}, unloggedCounts: map[DropReason]uint64{}}
+}
+
+func describeCode(code uint32, log string) string { return fmt.Sprintf("code %d: %.200s", code, log) }
+
+// recordDrop counts a local item once. The origin of any other answers for it.
+func (l *ledger) recordDrop(dropped *item, reason DropReason, detail string) {
+	if dropped.local != nil && dropped.local.retryAt == 0 {
+		l.recentDrops.Add(dropped.hash, Drop{Reason: reason, Detail: detail, Height: l.height})
+		l.dropCounts[reason]++
+		l.unloggedCounts[reason]++
+	}
+}
+
+func (l *ledger) dropItem(dropped *item, reason DropReason, detail string) {
+	l.recordDrop(dropped, reason, detail)
+	l.removeItem(dropped)
+}
+
+func (l *ledger) logDrops() {
+	for reason, count := range l.unloggedCounts {
+		l.options.Logger.Warn("dropped accepted transactions", "reason", reason, "count", count, "height", l.height)
+	}
+	clear(l.unloggedCounts)
+}
+
+func (l *ledger) getStatus(hash chain.Hash) (status Status) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if drop, isDropped := l.recentDrops.Peek(hash); isDropped {
+		status.Drop = &drop
+	} else if pending := l.byHash[hash]; pending != nil && pending.local != nil && pending.local.retryAt == 0 {
+		status.Transaction = pending.transaction
+	}
+	return status
+}
+
+// CountDrops returns the number of accepted transactions that were dropped, by reason.
+func (p *Pool) CountDrops() map[DropReason]uint64 {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return maps.Clone(p.ledger.dropCounts)
+}

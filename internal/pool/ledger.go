@@ -1,0 +1,251 @@
+package pool
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/pool/replay"
+	"github.com/haltsafe/haltsafe/internal/stream"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
+)
+
+const (
+	// lifetimeBlocks is the age at which a transaction expires.
+	lifetimeBlocks = 600
+	// A transaction shares the memory of its batch up to the age sharedBlocks. By then, one that only a lane's owner has
+	// seen will not be sealed.
+	sharedBlocks = 8
+	// blockOverheadBytes is what a transaction adds to a block besides its own bytes, and itemOverheadBytes to memory.
+	blockOverheadBytes = 5
+	itemOverheadBytes  = 256
+	// The transactions of all origins take at most maxMemoryBlocks of the largest size, or minMemoryBytes. Above
+	// half of that, the pool looks for those that it can evict.
+	maxMemoryBlocks = 32
+	minMemoryBytes  = 128 << 20
+	// capacityPercent of the largest block is what the lanes admit, so that a backlog shrinks.
+	capacityPercent = 95
+
+	exceededLimitsDetail = "it exceeds the chain's new block limits"
+)
+
+// item is a pending transaction. Its fields require the ledger's mutex.
+type item struct {
+	transaction []byte
+	hash        chain.Hash
+	// local is set if this node has accepted the transaction.
+	local *localRecord
+	// addedAt is the ledger's clock at the arrival.
+	addedAt int64
+	// isDelivered is set once a batch has brought the transaction, so that other nodes have it too.
+	isDelivered, isRemoved bool
+	nonceFields
+	streamFields
+}
+
+// localRecord is what the origin keeps of a transaction.
+type localRecord struct {
+	logKey streamlog.Key
+	// sequence is zero while the transaction is suspended: it waits for the search of the blocks above checkedHeight.
+	sequence      stream.Sequence
+	checkedHeight int64
+	// submittedAt is the ledger's clock when the lanes last got the transaction.
+	submittedAt int64
+	// retryAt is set while a suspended transaction is reported as dropped, and is the clock of its next check.
+	retryAt int64
+	// wasSuspended is set if the transaction's predecessors may still be suspended at another origin.
+	wasSuspended bool
+	// isGapCharged is set while noncePool.gapUsage counts the transaction.
+	isGapCharged bool
+}
+
+func (i *item) isSuspended() bool { return i.local != nil && i.local.sequence == 0 }
+
+func (i *item) isSubmitted() bool { return i.local != nil && i.local.sequence != 0 && !i.isRemoved }
+
+func (i *item) getBlockBytes() int { return len(i.transaction) + blockOverheadBytes }
+
+type usage struct{ count, bytes int }
+
+func (u *usage) addItem(added *item, sign int) {
+	u.count += sign
+	u.bytes += sign * len(added.transaction)
+}
+
+func (u usage) hasRoomFor(transaction []byte, limit usage) bool {
+	return u.count < limit.count && u.bytes+len(transaction) <= limit.bytes
+}
+
+func (u usage) getMemoryBytes() int { return u.bytes + u.count*itemOverheadBytes }
+
+// ledger is the set of pending transactions. It keeps the log and the lanes in step with the local ones.
+type ledger struct {
+	options Options
+	link    *laneLink
+	history *replay.History
+
+	// mutex guards the fields below. The loop of the lanes never takes it.
+	mutex sync.Mutex
+	// items is in order of arrival, and localItems in that of the log. Both hold removed items until finishBlock.
+	items, localItems      []*item
+	byHash                 map[chain.Hash]*item
+	totalUsage, localUsage usage
+	// suspendedCount includes the refusedCount that are reported as dropped.
+	suspendedCount, refusedCount int
+	log                          *streamlog.Log
+	dropLog
+	backlog
+	// clock counts the blocks that the node has followed. No proposer may have had its transactions for the others.
+	clock int64
+	// skippedHeight is that of the last SkipTo.
+	height, skippedHeight int64
+	maxBlockBytes         int
+}
+
+func newLedger(options Options, link *laneLink) *ledger {
+	l := &ledger{options: options, link: link, byHash: map[chain.Hash]*item{}, dropLog: newDropLog()}
+	l.log = streamlog.New(options.FS, options.FS.PathJoin(options.DataDirectory, LogDirectoryName), &l.mutex)
+	return l
+}
+
+func (l *ledger) getAge(pending *item) int64 { return l.clock - pending.addedAt }
+
+func (l *ledger) getMaxMemoryBytes() int { return max(minMemoryBytes, maxMemoryBlocks*l.maxBlockBytes) }
+
+func (l *ledger) isFull() bool { return l.totalUsage.getMemoryBytes() > l.getMaxMemoryBytes() }
+
+func (l *ledger) isHalfFull() bool { return 2*l.totalUsage.getMemoryBytes() > l.getMaxMemoryBytes() }
+
+// addItem takes a transaction that is not pending, and must never be modified.
+func (l *ledger) addItem(transaction []byte, hash chain.Hash) *item {
+	added := &item{transaction: transaction, hash: hash, addedAt: l.clock}
+	l.items, l.byHash[hash] = append(l.items, added), added
+	l.totalUsage.addItem(added, 1)
+	return added
+}
+
+// acceptItem makes this node an origin of accepted.
+func (l *ledger) acceptItem(accepted *item, price lane.Price) {
+	l.markLocal(accepted, &localRecord{logKey: l.log.Add(accepted.transaction, l.height)})
+	accepted.addedAt = l.clock
+	l.submitItem(accepted, price)
+}
+
+// markLocal leaves marked suspended.
+func (l *ledger) markLocal(marked *item, record *localRecord) {
+	marked.local, l.localItems = record, append(l.localItems, marked)
+	l.localUsage.addItem(marked, 1)
+	l.suspendedCount++
+}
+
+// submitItem appends a local item to the node's stream, in place of any earlier position.
+func (l *ledger) submitItem(submitted *item, price lane.Price) {
+	l.withdrawItem(submitted)
+	l.recentDrops.Remove(submitted.hash)
+	submitted.local.sequence = l.link.appendTransaction(submitted.transaction, price)
+	submitted.local.submittedAt = l.clock
+}
+
+// withdrawItem takes a local item out of the node's stream, or out of the suspended ones.
+func (l *ledger) withdrawItem(withdrawn *item) {
+	if withdrawn.isSuspended() {
+		l.suspendedCount--
+	} else {
+		l.link.removeTransaction(withdrawn.local.sequence)
+	}
+	if withdrawn.local.retryAt != 0 {
+		l.refusedCount--
+	}
+	withdrawn.local.sequence, withdrawn.local.retryAt = 0, 0
+}
+
+func (l *ledger) removeItem(removed *item) {
+	if removed.isRemoved {
+		panic(fmt.Sprintf("transaction %v is removed twice", removed.hash))
+	}
+	removed.isRemoved = true
+	delete(l.byHash, removed.hash)
+	l.totalUsage.addItem(removed, -1)
+	if removed.local != nil {
+		l.withdrawItem(removed)
+		l.log.Remove(removed.local.logKey)
+		l.localUsage.addItem(removed, -1)
+	}
+}
+
+// commitItem removes an item that a block holds.
+func (l *ledger) commitItem(committed *item) {
+	if committed.local != nil {
+		l.committedLocalBytes += len(committed.transaction)
+		l.recentDrops.Remove(committed.hash)
+	}
+	l.removeItem(committed)
+}
+
+func (l *ledger) getLocalLimit() usage { return usage{l.options.MaxTransactions, l.options.MaxBytes} }
+
+func (l *ledger) describeFullPool() error {
+	return fmt.Errorf("%w: it holds %d of %d transactions and %d of %d bytes",
+		ErrFull, l.localUsage.count, l.options.MaxTransactions, l.localUsage.bytes, l.options.MaxBytes)
+}
+
+// getMaxTransactionBytes applies to every origin's transactions.
+func (l *ledger) getMaxTransactionBytes() int {
+	return min(stream.MaxTransactionBytes, l.maxBlockBytes/2)
+}
+
+// precheckSubmission applies the checks that need no application.
+func (l *ledger) precheckSubmission(transaction []byte, hash chain.Hash) error {
+	if limit := min(l.getMaxTransactionBytes(), l.options.MaxTransactionBytes); len(transaction) > limit {
+		return fmt.Errorf("%w: %d bytes, limit is %d", ErrTooLarge, len(transaction), limit)
+	}
+	switch known := l.byHash[hash]; {
+	case known == nil || known.local == nil:
+	case known.local.retryAt != 0:
+		l.removeItem(known) // Its client has been told of a drop, and now takes over.
+	case known.isSuspended():
+		return errSuspended
+	default:
+		return ErrDuplicate
+	}
+	return nil
+}
+
+// startBlock precedes the removal of the block's transactions.
+func (l *ledger) startBlock(state *chain.State, isCurrent bool) {
+	l.height, l.maxBlockBytes = state.Height, int(state.Params.MaxBlockBytes)
+	if isCurrent {
+		l.clock++
+	}
+}
+
+// findExpiry returns an empty reason if pending may stay.
+func (l *ledger) findExpiry(pending *item) (reason DropReason, detail string) {
+	switch age := l.getAge(pending); {
+	case len(pending.transaction) > l.getMaxTransactionBytes():
+		return DropInvalid, exceededLimitsDetail
+	case age > lifetimeBlocks || age > sharedBlocks && pending.local == nil && !pending.isDelivered:
+		return DropExpired, fmt.Sprintf("not committed within %d blocks", lifetimeBlocks)
+	}
+	return "", ""
+}
+
+// finishBlock follows all removals. It resets each index into items.
+func (l *ledger) finishBlock(state *chain.State, isCurrent bool) {
+	l.items = slices.DeleteFunc(l.items, func(pending *item) bool {
+		if isCurrent && !pending.isRemoved && l.getAge(pending) == sharedBlocks {
+			pending.transaction = bytes.Clone(pending.transaction)
+		}
+		return pending.isRemoved
+	})
+	l.localItems = slices.DeleteFunc(l.localItems, func(pending *item) bool { return pending.isRemoved })
+	l.advanceLog(isCurrent)
+	l.logDrops()
+	l.link.handleCommit(lane.Commit{
+		Height: state.Height, CapacityBytes: l.maxBlockBytes * capacityPercent / 100,
+		BlockInterval: state.Params.BlockInterval(),
+	})
+}

@@ -1,0 +1,249 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
+
+const (
+	// maxInboxBytes bounds the delivered batches that wait for the pool. Their origins submit again what is discarded.
+	maxInboxBytes = 64 << 20
+	// A wait for acceptance fails once none has advanced for acceptanceTimeout, or the node is cut off.
+	acceptanceTimeout   = 5 * time.Second
+	cutOffCheckInterval = 200 * time.Millisecond
+)
+
+// delivery is one batch. hashes follows the transactions of all its entries.
+type delivery struct {
+	lane    batch.LaneID
+	entries []lane.Entry
+	hashes  []chain.Hash
+}
+
+// streamChange is one call of the lane.Service: HandleCommit if commit is set, or else AppendTransaction or
+// RemoveTransaction.
+type streamChange struct {
+	commit      *lane.Commit
+	isRemoval   bool
+	sequence    stream.Sequence
+	transaction []byte
+	price       lane.Price
+}
+
+// laneLink passes calls between the loop of the lanes and the pool's goroutines. It implements lane.Pool.
+type laneLink struct {
+	network Network
+	// service belongs to the loop.
+	service      lane.Service
+	checkEntries func([]lane.Entry) []lane.Verdict
+	// workSignal follows each delivery, and checkSignal each call of CheckEntries.
+	workSignal, checkSignal platform.Signal
+
+	// mutex guards the fields below, and is held only briefly.
+	mutex                          sync.Mutex
+	inbox                          []delivery
+	inboxBytes                     int
+	checks                         []func()
+	changes                        []streamChange
+	lastSequence, acceptedSequence stream.Sequence
+	// accepted, if not nil, is closed when acceptedSequence rises.
+	accepted chan struct{}
+}
+
+func newLaneLink(network Network) *laneLink {
+	return &laneLink{network: network, workSignal: platform.NewSignal(), checkSignal: platform.NewSignal()}
+}
+
+func hashTransactions(transactions [][]byte) []chain.Hash {
+	virtual.Charge(virtual.HashedTransaction, len(transactions))
+	return chain.HashEachTransaction(transactions)
+}
+
+func listTransactions(entries []lane.Entry) (transactions [][]byte, byteCount int) {
+	count := 0
+	for _, entry := range entries {
+		count, byteCount = count+len(entry.Transactions), byteCount+len(entry.Encoded)
+	}
+	transactions = make([][]byte, 0, count)
+	for _, entry := range entries {
+		transactions = append(transactions, entry.Transactions...)
+	}
+	return transactions, byteCount
+}
+
+func (l *laneLink) DeliverEntries(source batch.Reference, entries []lane.Entry) {
+	virtual.Charge(virtual.LaneEntry, len(entries))
+	transactions, byteCount := listTransactions(entries)
+	hashes := hashTransactions(transactions)
+	l.network.OnBatch(source, transactions, hashes)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.inboxBytes <= maxInboxBytes {
+		l.inbox = append(l.inbox, delivery{source.Lane, slices.Clone(entries), hashes})
+		l.inboxBytes += byteCount + len(hashes)*itemOverheadBytes
+	}
+	l.workSignal.Send()
+}
+
+func (l *laneLink) takeDeliveries() (taken []delivery) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	taken, l.inbox, l.inboxBytes = l.inbox, nil, 0
+	return taken
+}
+
+// CheckEntries has its own goroutine, so that it neither waits for a large batch nor delays the mesh's jobs.
+func (l *laneLink) CheckEntries(entries []lane.Entry, finish func([]lane.Verdict)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.checks = append(l.checks, func() {
+		verdicts := l.checkEntries(entries)
+		l.network.Post(func() { finish(verdicts) })
+	})
+	l.checkSignal.Send()
+}
+
+func (l *laneLink) serveChecks(ctx context.Context) {
+	for l.checkSignal.Wait(ctx) {
+		l.mutex.Lock()
+		checks := l.checks
+		l.checks = nil
+		l.mutex.Unlock()
+		for _, check := range checks {
+			check()
+		}
+	}
+}
+
+func (l *laneLink) reportForgery(forged batch.LaneID) {
+	l.network.Post(func() { l.service.ReportForgedBatch(forged) })
+}
+
+// appendTransaction returns the sequence that the lanes will assign.
+func (l *laneLink) appendTransaction(transaction []byte, price lane.Price) stream.Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastSequence++
+	l.queueChange(streamChange{sequence: l.lastSequence, transaction: transaction, price: price})
+	return l.lastSequence
+}
+
+func (l *laneLink) removeTransaction(sequence stream.Sequence) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queueChange(streamChange{isRemoval: true, sequence: sequence})
+}
+
+func (l *laneLink) handleCommit(commit lane.Commit) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queueChange(streamChange{commit: &commit})
+}
+
+// queueChange requires the mutex.
+func (l *laneLink) queueChange(change streamChange) {
+	if l.changes = append(l.changes, change); len(l.changes) == 1 {
+		l.network.Post(l.applyChanges)
+	}
+}
+
+func (l *laneLink) applyChanges() {
+	l.mutex.Lock()
+	changes := l.changes
+	l.changes = nil
+	l.mutex.Unlock()
+	for _, change := range changes {
+		if change.commit != nil {
+			l.service.HandleCommit(*change.commit)
+		} else if change.isRemoval {
+			l.service.RemoveTransaction(change.sequence)
+		} else if sequence := l.service.AppendTransaction(change.transaction, change.price); sequence != change.sequence {
+			panic(fmt.Sprintf("the lanes assigned sequence %d, expected %d", sequence, change.sequence))
+		}
+	}
+}
+
+// getMinPrice returns the lowest price that the lanes admit, or why they admit none.
+func (l *laneLink) getMinPrice(ctx context.Context) (lane.Price, error) {
+	var minPrice lane.Price
+	result := make(chan error, 1)
+	l.network.Post(func() {
+		var err error
+		minPrice, err = l.service.GetMinPrice()
+		result <- err
+	})
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case err := <-result:
+		if errors.Is(err, lane.ErrCutOff) {
+			return 0, fmt.Errorf("%w that answer, or no lane; use another node", ErrNoPeers)
+		} else if err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrCongested, err)
+		}
+		return minPrice, nil
+	}
+}
+
+func (l *laneLink) AcceptTransactions(last stream.Sequence) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.acceptedSequence = last; l.accepted != nil {
+		close(l.accepted)
+		l.accepted = nil
+	}
+}
+
+func (l *laneLink) getLastSequence() stream.Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastSequence
+}
+
+// watchAcceptance returns nil if sequence is accepted.
+func (l *laneLink) watchAcceptance(sequence stream.Sequence) <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if sequence <= l.acceptedSequence {
+		return nil
+	}
+	if l.accepted == nil {
+		l.accepted = make(chan struct{})
+	}
+	return l.accepted
+}
+
+// waitForAcceptance returns once a node in another site holds the transactions up to sequence.
+func (l *laneLink) waitForAcceptance(ctx context.Context, sequence stream.Sequence) error {
+	for progressTime := time.Now(); ; {
+		accepted := l.watchAcceptance(sequence)
+		if accepted == nil {
+			return nil
+		}
+		select {
+		case <-accepted:
+			progressTime = time.Now()
+			continue
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrNoBackup, ctx.Err())
+		case <-time.After(cutOffCheckInterval):
+		}
+		if _, err := l.getMinPrice(ctx); errors.Is(err, ErrNoPeers) {
+			return fmt.Errorf("%w: %w", ErrNoBackup, err)
+		}
+		if time.Since(progressTime) > acceptanceTimeout {
+			return fmt.Errorf("%w within %v", ErrNoBackup, acceptanceTimeout)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package pool
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
+)
+
+const (
+	// gapLifetimeBlocks is how long an item waits behind a nonce gap, unless it was suspended.
+	gapLifetimeBlocks = 60
+	// An origin submits an item again if blocks have passed it over for minResendBlocks, and then at twice its age.
+	minResendBlocks = 6
+)
+
+func (n *noncePool) skipBlocks(state *chain.State) {
+	n.applyBlock(state, Block{}, false)
+}
+
+// applyBlock keeps a transaction whose nonce the block has not used, for example because the proposer put it before its
+// predecessor.
+func (n *noncePool) applyBlock(state *chain.State, block Block, isCurrent bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.receiveDeliveries()
+	n.startBlock(state, isCurrent)
+	blockBytes := 0
+	for index, hash := range block.Hashes {
+		blockBytes += len(block.Transactions[index])
+		found := n.byHash[hash]
+		if found != nil && n.application.ClassifyCode(block.Results[index].Code) != fastpath.ClassSkipped {
+			n.commitItem(found)
+		}
+	}
+	n.evictionQueue = nil
+	n.dropObsolete()
+	n.advanceAccounts()
+	n.evictExcess()
+	if isCurrent {
+		n.resendOverdue(max(blockBytes/2, n.maxBlockBytes/16))
+	}
+	n.finishBlock(state, isCurrent)
+	n.verifiedCount, n.indexedCount, n.backlogPrice = 0, 0, 0
+	getWaitBlocks := func(waiting *item) int64 { return n.clock - waiting.rankedAt }
+	if excess := n.findCongestion(n.listExecutableLocalItems, getWaitBlocks); excess != nil {
+		n.backlogPrice = excess.rank
+	}
+}
+
+// dropObsolete precedes refreshAccount for each account.
+func (n *noncePool) dropObsolete() {
+	for _, pending := range n.items {
+		if pending.isRemoved {
+			continue
+		}
+		if reason, detail := n.findExpiry(pending); reason != "" {
+			n.dropWithSuccessors(pending, reason, detail)
+		} else if pending.isBehindGap() && n.clock-pending.rankedAt > gapLifetimeBlocks &&
+			(pending.local == nil || !pending.local.wasSuspended) {
+			n.dropItem(pending, DropNonceGap,
+				fmt.Sprintf("nonce %d did not arrive within %d blocks", pending.account.gapNonce, gapLifetimeBlocks))
+		}
+	}
+}
+
+// dropWithSuccessors also drops the later local items, unless another item has the same nonce. They would otherwise
+// wait behind the gap.
+func (n *noncePool) dropWithSuccessors(dropped *item, reason DropReason, detail string) {
+	n.dropItem(dropped, reason, detail)
+	if dropped.account == nil || dropped.local == nil {
+		return
+	}
+	detail = fmt.Sprintf("the sender's transaction with nonce %d was dropped: %s", dropped.nonce, detail)
+	for _, successor := range dropped.account.items[dropped.account.searchNonce(dropped.nonce):] {
+		if !successor.isRemoved && successor.nonce == dropped.nonce {
+			return
+		}
+		if !successor.isRemoved && successor.local != nil {
+			n.dropItem(successor, DropNonceGap, detail)
+		}
+	}
+}
+
+// advanceAccounts applies the new state. It rechecks a sender's next item if it is local, or if the balance may have
+// changed: the sender has used a nonce, or could not pay before.
+func (n *noncePool) advanceAccounts() {
+	virtual.Charge(virtual.HashedTransaction, len(n.accounts))
+	senders := slices.Collect(maps.Keys(n.accounts))
+	var heads []*item
+	var transactions [][]byte
+	for index, nextNonce := range n.application.GetNextNonces(senders) {
+		owner := n.accounts[senders[index]]
+		hasAdvanced := nextNonce != owner.nextNonce
+		owner.nextNonce = nextNonce
+		for _, pending := range owner.items {
+			if pending.nonce > nextNonce {
+				break
+			}
+			if pending.isRemoved {
+				continue
+			}
+			if pending.nonce < nextNonce {
+				n.dropItem(pending, DropNonceUsed, "the sender's next nonce is higher")
+			} else if hasAdvanced || pending.local != nil || pending.cost > owner.balance {
+				heads, transactions = append(heads, pending), append(transactions, pending.transaction)
+			}
+		}
+		n.refreshAccount(owner)
+	}
+	for index, admission := range n.recheckTransactions(transactions) {
+		if head := heads[index]; admission.Code == abcitypes.CodeTypeOK {
+			head.account.balance, head.cost = admission.Balance, admission.Cost
+		} else {
+			n.dropWithSuccessors(head, DropInvalid, describeCode(admission.Code, admission.Log))
+			n.refreshAccount(head.account)
+		}
+	}
+}
+
+// evictExcess removes the other origins' indexed items that would commit last, if the pool is half full.
+func (n *noncePool) evictExcess() {
+	if !n.isHalfFull() {
+		return
+	}
+	isKept := map[*item]bool{}
+	for _, kept := range n.selectItems(n.totalUsage.bytes * 3 / 4) {
+		isKept[kept] = true
+	}
+	for _, owner := range n.accounts {
+		for _, pending := range owner.items {
+			if pending.local == nil && !isKept[pending] {
+				n.removeItem(pending)
+			}
+		}
+		n.refreshAccount(owner)
+	}
+}
+
+// resendOverdue submits the old local items again that a block of blockBytes would take. The proposers lack them, for
+// example after a restart or a partition.
+func (n *noncePool) resendOverdue(blockBytes int) {
+	isOverdue := func(pending *item) bool {
+		return pending.isSubmitted() && pending.isDelivered && pending.rank != gapRank &&
+			n.clock-pending.local.submittedAt >= max(minResendBlocks, pending.local.submittedAt-pending.addedAt)
+	}
+	if !slices.ContainsFunc(n.localItems, isOverdue) {
+		return
+	}
+	for _, selected := range n.selectItems(blockBytes) {
+		if isOverdue(selected) {
+			n.submitItem(selected, selected.price)
+		}
+	}
+}
+
+func (n *noncePool) listExecutableLocalItems() []*item {
+	executable := slices.DeleteFunc(slices.Clone(n.localItems), func(local *item) bool { return local.rank == gapRank })
+	slices.SortStableFunc(executable, func(first, second *item) int { return cmp.Compare(second.rank, first.rank) })
+	return executable
+}

@@ -1,0 +1,116 @@
+package pool
+
+import (
+	"math"
+	"slices"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+)
+
+// verifyBatchSize is the size beyond which a batch of signatures gets no cheaper.
+const verifyBatchSize = 4096
+
+// verifyItems verifies what the lanes have delivered so far.
+func (n *noncePool) verifyItems() {
+	n.verifyMutex.Lock()
+	defer n.verifyMutex.Unlock()
+	n.mutex.Lock()
+	n.receiveDeliveries()
+	n.mutex.Unlock()
+	for {
+		taken, transactions := n.listUnverified()
+		if len(taken) == 0 {
+			return
+		}
+		// One forgery convicts its lane, so finding more would only cost time.
+		verdicts := n.application.VerifyTransactions(transactions, 1)
+		n.applyVerdicts(taken, verdicts)
+		if len(verdicts) == 0 || len(verdicts) == len(taken) && len(taken) < verifyBatchSize {
+			return
+		}
+	}
+}
+
+func (n *noncePool) listUnverified() (unverified []*item, transactions [][]byte) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, next := range n.items[n.verifiedCount:] {
+		if len(unverified) == verifyBatchSize {
+			break
+		}
+		if !next.isVerified && !next.isRemoved && !next.isSuspended() {
+			unverified, transactions = append(unverified, next), append(transactions, next.transaction)
+		} else if len(unverified) == 0 {
+			n.verifiedCount++
+		}
+	}
+	return unverified, transactions
+}
+
+func (n *noncePool) applyVerdicts(checked []*item, verdicts []bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for index, isValid := range verdicts {
+		if next := checked[index]; isValid {
+			next.isVerified, next.source = true, nil
+		} else if !next.isRemoved {
+			n.removeItem(next)
+			n.rejectLane(*next.source)
+		}
+	}
+}
+
+// rejectLane removes, unverified, what only a faulty lane has delivered. An honest origin submits it again.
+func (n *noncePool) rejectLane(faulty batch.LaneID) {
+	n.link.reportForgery(faulty)
+	for _, pending := range n.items[n.verifiedCount:] {
+		if !pending.isRemoved && !pending.isVerified && !pending.isRepeated && pending.local == nil &&
+			*pending.source == faulty {
+			n.removeItem(pending)
+		}
+	}
+}
+
+// checkEntries keeps the valid transactions, so that their delivery needs no second verification.
+func (n *noncePool) checkEntries(entries []lane.Entry) []lane.Verdict {
+	transactions, _ := listTransactions(entries)
+	areValid := n.application.VerifyTransactions(transactions, math.MaxInt)
+	verdicts := make([]lane.Verdict, len(entries))
+	if len(areValid) < len(transactions) {
+		return verdicts
+	}
+	hashes, admissions := hashTransactions(transactions), n.recheckTransactions(transactions)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	offset := 0
+	for entryIndex, entry := range entries {
+		end := offset + len(entry.Transactions)
+		verdict := &verdicts[entryIndex]
+		verdict.IsValid = !slices.Contains(areValid[offset:end], false)
+		verdict.Price = computeEntryPrice(entry.Transactions, admissions[offset:end])
+		for index := offset; verdict.IsValid && index < end; index++ {
+			if known := n.byHash[hashes[index]]; known != nil {
+				known.isVerified = true
+			} else if !n.isFull() {
+				n.addItem(transactions[index], hashes[index]).isVerified = true
+			}
+		}
+		offset = end
+	}
+	return verdicts
+}
+
+// computeEntryPrice returns the lowest price of the transactions that can pay, spread over the bytes of all.
+func computeEntryPrice(transactions [][]byte, admissions []fastpath.Admission) lane.Price {
+	price, paidBytes, totalBytes := maxPrice, 0, 0
+	for index, transaction := range transactions {
+		if totalBytes += len(transaction); admissions[index].Code == abcitypes.CodeTypeOK {
+			price, paidBytes = min(price, computePrice(transaction, admissions[index].Fee)), paidBytes+len(transaction)
+		}
+	}
+	return lane.Price(scaleAmount(uint64(price), uint64(paidBytes), uint64(max(totalBytes, 1))))
+}

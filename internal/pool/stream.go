@@ -1,0 +1,260 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
+
+// omittingBlockCount consecutive blocks without a pending transaction show that proposers omit the backlog.
+const omittingBlockCount = 2
+
+var receiverLimits = stream.Limits{MaxWaitingBytes: 64 << 20, MaxReleasedCount: 1 << 18}
+
+// streamFields are those of an item in a streamPool.
+type streamFields struct {
+	// gas is the GasWanted of the last check.
+	gas int64
+	// refusalCount is the number of consecutive checks that have refused the item.
+	refusalCount uint8
+	// wasChecked is set by the first check. isPassed is set once a block has taken a later item.
+	wasChecked, isPassed bool
+}
+
+// receivedEntry is what an entry holds that no block up to height does.
+type receivedEntry struct {
+	transactions [][]byte
+	hashes       []chain.Hash
+	height       int64
+}
+
+// streamPool is the policy for a plain ABCI application. Its items are in order of release, in which the application
+// checks them and blocks take them.
+//
+// Of each origin's stream it holds the pending transactions up to some point, and no later one. A transaction that the
+// application refuses is skipped, and delays nothing.
+type streamPool struct {
+	*ledger
+	// receiveMutex keeps the deliveries in order, and is taken before the ledger's.
+	receiveMutex sync.Mutex
+	receiver     *stream.Receiver[receivedEntry]
+	checkState
+	maxBlockGas int64
+	// emptyBlockCount is the number of consecutive blocks that took no item.
+	emptyBlockCount int
+	isCongested     bool
+}
+
+func newStreamPool(items *ledger) *streamPool {
+	return &streamPool{ledger: items, receiver: stream.NewReceiver[receivedEntry](receiverLimits)}
+}
+
+// processItems asks the application only at an origin, at the next proposers, and to find what to evict.
+func (s *streamPool) processItems(ctx context.Context, isProposer bool) {
+	s.receiveDeliveries()
+	s.mutex.Lock()
+	needsCheck := isProposer || s.localUsage.count > 0 || s.isHalfFull()
+	s.mutex.Unlock()
+	if needsCheck && s.options.IsCurrent() && s.lockAfterChecks(ctx) == nil {
+		s.checkMutex.Unlock()
+	}
+}
+
+// checkEntries admits everything: an owner's verdict could differ from the proposers', and would break the links.
+func (*streamPool) checkEntries(entries []lane.Entry) []lane.Verdict {
+	return slices.Repeat([]lane.Verdict{{IsValid: true}}, len(entries))
+}
+
+func (*streamPool) findMissingNonce(chain.Hash) *uint64 { return nil }
+
+func (s *streamPool) receiveDeliveries() {
+	s.receiveMutex.Lock()
+	defer s.receiveMutex.Unlock()
+	for _, delivered := range s.link.takeDeliveries() {
+		virtual.Charge(virtual.HashedTransaction, len(delivered.hashes))
+		for _, entry := range delivered.entries {
+			count := len(entry.Transactions)
+			s.receiveEntry(entry, receivedEntry{entry.Transactions, delivered.hashes[:count], entry.Height})
+			delivered.hashes = delivered.hashes[count:]
+		}
+	}
+}
+
+// receiveEntry discards an entry for which the pool lacks room or blocks. Its successors wait until it has committed,
+// or until its origin starts the stream again.
+func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	skippedHeight := s.skippedHeight
+	var released []receivedEntry
+	if !entry.Settled.IsZero() {
+		released = s.receiver.MarkReleased(nil, entry.Settled, s.clock)
+	}
+	if _, isRepeated := s.receiver.GetReleaseHeight(entry.ID); !isRepeated && !s.isFull() && s.removeCommitted(&received) {
+		link := stream.Link{ID: entry.ID, Previous: entry.Previous}
+		released = s.receiver.Add(released, link, received, len(entry.Encoded), s.clock)
+	}
+	for _, next := range released {
+		if !s.removeCommitted(&next) || s.skippedHeight != skippedHeight {
+			s.receiver.Reset()
+			return
+		}
+		for index, hash := range next.hashes {
+			known := s.byHash[hash]
+			if known == nil {
+				known = s.addItem(next.transactions[index], hash)
+			} else if known.local == nil {
+				known.addedAt = s.clock // Its origin's clock may be behind.
+			}
+			known.isDelivered = true
+		}
+	}
+}
+
+// removeCommitted brings received up to the pool's height, and reports false if the node lacks blocks for that. It
+// releases the mutex while it searches.
+func (s *streamPool) removeCommitted(received *receivedEntry) (isComplete bool) {
+	for received.height < s.height {
+		remaining := receivedEntry{height: s.height}
+		s.mutex.Unlock()
+		var err error
+		for index := 0; index < len(received.hashes) && err == nil; index++ {
+			if err = s.history.SearchBlocks(received.hashes[index], received.height+1); err == nil {
+				remaining.transactions = append(remaining.transactions, received.transactions[index])
+				remaining.hashes = append(remaining.hashes, received.hashes[index])
+			} else if errors.Is(err, ErrCommitted) {
+				err = nil
+			}
+		}
+		s.mutex.Lock()
+		if err != nil {
+			return false
+		}
+		*received = remaining
+	}
+	return true
+}
+
+func (s *streamPool) applyBlock(state *chain.State, block Block, isCurrent bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startBlock(state, isCurrent)
+	s.emptyBlockCount++
+	var committed []*item
+	for _, hash := range block.Hashes {
+		if found := s.byHash[hash]; found != nil {
+			committed, s.emptyBlockCount = append(committed, found), 0
+			s.commitItem(found)
+		}
+	}
+	s.markPassed(committed)
+	s.advanceState(state, isCurrent)
+}
+
+// markPassed marks the items before the last of a block.
+func (s *streamPool) markPassed(committed []*item) {
+	if len(committed) > 0 {
+		for _, pending := range s.items[:slices.Index(s.items, committed[len(committed)-1])] {
+			pending.isPassed = true
+		}
+	}
+}
+
+// skipBlocks suspends the local items until the skipped blocks are searched, and discards all others.
+func (s *streamPool) skipBlocks(state *chain.State) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, pending := range s.items {
+		if pending.isDelivered = false; pending.isSubmitted() {
+			s.suspendItem(pending)
+		} else if pending.local == nil && !pending.isRemoved {
+			s.removeItem(pending)
+		}
+	}
+	s.receiver.Reset()
+	s.skippedHeight = state.Height
+	s.startBlock(state, false)
+	s.advanceState(state, false)
+}
+
+func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
+	if s.maxBlockGas = state.Params.ToComet().Block.MaxGas; s.maxBlockGas < 0 {
+		s.maxBlockGas = math.MaxInt64
+	}
+	isHalfFull := s.isHalfFull()
+	for _, pending := range s.items {
+		switch reason, detail := s.findExpiry(pending); {
+		case pending.isRemoved:
+		case reason != "":
+			s.dropItem(pending, reason, detail)
+		case pending.gas > s.maxBlockGas:
+			s.dropItem(pending, DropInvalid, exceededLimitsDetail)
+		case isHalfFull && pending.local == nil && pending.refusalCount > 0:
+			s.removeItem(pending)
+		}
+	}
+	s.receiver.ExpireBelow(s.clock - lifetimeBlocks)
+	s.finishBlock(state, isCurrent)
+	s.resetChecks(state.Params.BlockInterval())
+	s.isCongested = s.findCongestion(s.listWaitingLocalItems, s.getAge) != nil
+}
+
+// listWaitingLocalItems leaves out what proposers have refused or omitted.
+func (s *streamPool) listWaitingLocalItems() []*item {
+	if s.emptyBlockCount >= omittingBlockCount {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.localItems), func(local *item) bool {
+		return local.isPassed || local.isSuspended()
+	})
+}
+
+// resumeItems stops at an item whose skipped blocks are missing, since the later ones would pass it. The node may
+// never get the blocks below ReplayCheckHeight, so new transactions do not wait for those.
+func (s *streamPool) resumeItems(suspended []suspendedItem, skippedHeight int64) error {
+	areCommitted := make([]bool, 0, len(suspended))
+	var searchErr error
+	for _, next := range suspended {
+		var err error
+		if next.checkedHeight < skippedHeight {
+			err = s.history.SearchBlocks(next.item.hash, next.checkedHeight+1)
+		}
+		if err != nil && !errors.Is(err, ErrCommitted) {
+			searchErr = err
+			break
+		}
+		areCommitted = append(areCommitted, err != nil)
+	}
+	var submissionErr error
+	if searchErr != nil {
+		submissionErr = s.history.SearchBlocks(chain.Hash{}, s.options.ReplayCheckHeight)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.skippedHeight != skippedHeight {
+		return errSuspended
+	}
+	for index, next := range suspended {
+		switch {
+		case next.item.isRemoved:
+		case index >= len(areCommitted) && submissionErr != nil:
+			return submissionErr
+		case index >= len(areCommitted):
+			s.postponeItem(next.item, searchErr.Error())
+		case areCommitted[index]:
+			s.recentDrops.Remove(next.item.hash)
+			s.removeItem(next.item)
+		default:
+			s.submitItem(next.item, 0)
+		}
+	}
+	s.logDrops()
+	return nil
+}
