@@ -10,8 +10,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
@@ -252,8 +252,8 @@ func checkEncodedBlock(response *catchuppb.Response, height int64, verify commit
 	if size := len(response.Block); size == 0 || size > chain.MaxBlockBytesLimit {
 		return fmt.Errorf("block has %d bytes, expected 1 to %d", size, chain.MaxBlockBytesLimit)
 	}
-	if partsHash := gossip.ComputePartsHash(response.Block); partsHash != commit.Block.PartsHash {
-		return fmt.Errorf("block %d has parts hash %v, expected %v", height, partsHash, commit.Block.PartsHash)
+	if !parts.MatchesID(commit.Block, response.Block) {
+		return fmt.Errorf("block %d does not match the parts hash %v", height, commit.Block.PartsHash)
 	}
 	if isDenseBlock(response.Block) {
 		return verify(commit)

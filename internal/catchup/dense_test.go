@@ -9,8 +9,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
-	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
@@ -24,7 +24,8 @@ func TestVerifyCommitOfDenseBlockBeforeDecodingIt(t *testing.T) {
 		if err == nil {
 			padding := &chainpb.Block{Transactions: make([][]byte, minDenseElements+1)}
 			response.Block = append(response.Block, chain.MustMarshal(padding)...)
-			commit.Block.PartsHash = gossip.ComputePartsHash(response.Block)
+			commit.Block.PartsHash = parts.HashShards(response.Block, nil)
+			commit.Block.PartCount = parts.CountShards(response.Block)
 			response.Commit = commit.ToProto()
 		}
 		return true

@@ -8,7 +8,12 @@ import (
 // HashTransactions returns the hash of each transaction and the header's DataHash.
 func HashTransactions(transactions [][]byte) ([]Hash, Hash) {
 	hashes := HashEachTransaction(transactions)
-	return hashes, ComputeMerkleRoot(len(hashes), func(index int) []byte { return hashes[index][:] })
+	return hashes, ComputeDataHash(hashes)
+}
+
+// ComputeDataHash returns the header's DataHash for transactions with hashes.
+func ComputeDataHash(hashes []Hash) Hash {
+	return ComputeMerkleRoot(len(hashes), func(index int) []byte { return hashes[index][:] })
 }
 
 // HashEachTransaction is HashTransactions without the root.

@@ -1,13 +1,17 @@
 package execution
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 // Limits of one block. A claim takes under 1 KiB, so 1,000 validators can all claim in the same block.
@@ -31,6 +35,8 @@ type BuildRequest struct {
 	// LastCommit holds verified precommits of Height-1.
 	LastCommit   *chain.VoteGroup
 	Transactions [][]byte
+	// TransactionHashes holds the hashes of any prefix of Transactions. Further ones are ignored.
+	TransactionHashes []chain.Hash
 }
 
 // BuildBlock returns a valid block. Claims take their space first, so that no load can delay them,
@@ -57,7 +63,7 @@ func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain
 	blockTime := time.Unix(0, max(request.Now.UnixNano(), state.LastBlockID.Time+1)).UTC()
 	nextValidatorsHash := state.NextValidators.Hash()
 	response, err := e.config.Application.PrepareProposal(ctx, &abci.RequestPrepareProposal{
-		MaxTxBytes: int64(freeBytes), Txs: request.Transactions, Height: request.Height, Time: blockTime,
+		MaxTxBytes: int64(freeBytes), Txs: slices.Clone(request.Transactions), Height: request.Height, Time: blockTime,
 		LocalLastCommit: newExtendedCommitInfo(state, block.LastCommit), Misbehavior: newMisbehavior(block),
 		NextValidatorsHash: nextValidatorsHash[:], ProposerAddress: request.Proposer[:],
 	})
@@ -66,9 +72,26 @@ func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain
 	}
 	transactions := response.Txs[:min(len(response.Txs), state.Params.GetMaxTransactionCount())]
 	block.Transactions = takeFitting(transactions, &freeBytes, func(transaction []byte) int { return len(transaction) })
-	_, dataHash := chain.HashTransactions(block.Transactions)
-	block.Header = NewHeader(state, block, dataHash, blockTime, request.Proposer[:])
+	hashes := request.hashTransactions(block.Transactions)
+	virtual.Charge(virtual.MerkleLeaf, len(hashes))
+	block.Header = NewHeader(state, block, chain.ComputeDataHash(hashes), blockTime, request.Proposer[:])
+	e.inspections.findOrAddInspection(block, func() ([]chain.Hash, error) { return hashes, nil })
 	return block, nil
+}
+
+// hashTransactions computes only the hashes of the transactions that PrepareProposal has added or moved.
+func (r *BuildRequest) hashTransactions(transactions [][]byte) []chain.Hash {
+	hashes, hashedCount := make([]chain.Hash, len(transactions)), 0
+	for index, transaction := range transactions {
+		if index < min(len(r.Transactions), len(r.TransactionHashes)) && bytes.Equal(transaction, r.Transactions[index]) {
+			hashes[index] = r.TransactionHashes[index]
+		} else {
+			hashes[index] = sha256.Sum256(transaction)
+			hashedCount++
+		}
+	}
+	virtual.Charge(virtual.HashedTransaction, hashedCount)
+	return hashes
 }
 
 func getClaimSize(claim *chain.Claim) int { return claim.ToProto().SizeVT() }

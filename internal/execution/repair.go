@@ -61,7 +61,7 @@ func CompleteEntry(state *chain.State, entry *store.Entry) (err error) {
 	if err := state.Validators.VerifyCommit(state.ChainID, state.Height+1, entry.Commit); err != nil {
 		return err
 	}
-	entry.TransactionHashes, err = hashBlockTransactions(entry.Block)
+	entry.TransactionHashes, err = hashBlockTransactions(entry.Block, nil)
 	if err == nil {
 		entry.State, err = state.Advance(entry.Block, id, entry.Results, computeResultsHash(results))
 	}

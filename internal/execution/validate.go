@@ -11,6 +11,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
 )
 
 // PrepareBlock starts the application's signature checks for block, and returns at once.
@@ -80,6 +81,9 @@ func validateContent(state *chain.State, block *chain.Block, id chain.BlockID, v
 	if len(block.Claims) > MaxBlockClaims || len(block.Evidence) > MaxBlockEvidence {
 		return fmt.Errorf("block has %d claims and %d items of evidence, limits are %d and %d",
 			len(block.Claims), len(block.Evidence), MaxBlockClaims, MaxBlockEvidence)
+	}
+	if parts.HasManifest(id) && state.Rules < chain.RulesV4 {
+		return fmt.Errorf("part count %d needs rules version 4, but version %d is in force", id.PartCount, state.Rules)
 	}
 	if err := CheckHeader(state, block, id); err != nil {
 		return err

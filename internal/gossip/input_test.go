@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	chainparts "github.com/haltsafe/haltsafe/internal/chain/parts"
 	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -185,7 +186,7 @@ func TestRestoreBlockFromAnyHalfOfChunks(t *testing.T) {
 func TestReportBlockWhoseChunksDoNotMatchItsID(t *testing.T) {
 	node := newIsolatedNode(t, chaintest.NewChain(1))
 	_, parts, id := newTestBlock(1000)
-	id.PartsHash = hashShards(parts.encoded, func(shards [][]byte) { shards[1][0] ^= 1 })
+	id.PartsHash = chainparts.HashShards(parts.encoded, func(shards [][]byte) { shards[1][0] ^= 1 })
 	require.NoError(t, node.receiveChunks(newChunkMessages(t, node.Chain, node.State, id, parts)...))
 	require.Empty(t, node.blocks)
 	require.Equal(t, []chain.BlockID{id}, node.badBlocks)

@@ -14,11 +14,6 @@ func BenchmarkPartsHash(b *testing.B) {
 			SplitBlock(encoded)
 		}
 	})
-	b.Run("ComputePartsHash", func(b *testing.B) {
-		for b.Loop() {
-			ComputePartsHash(encoded)
-		}
-	})
 }
 
 // The expected values are those of the first release.

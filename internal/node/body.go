@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
@@ -75,4 +76,30 @@ func (n *node) takeTransactions(parent chain.BlockID, sizeLimit int64) [][]byte 
 		return body.transactions
 	}
 	return n.pool.Reap(min(sizeLimit, n.gossip.GetBlockSizeLimit()))
+}
+
+// splitCandidate sets the ID and the parts of a block that this node has built.
+func (n *node) splitCandidate(built *candidate) {
+	header := &built.block.Header
+	built.parts = n.gossip.SplitBlock(header.Height, built.encoded)
+	built.id = chain.BlockID{
+		Hash: built.block.Hash(), PartsHash: built.parts.Hash, PartCount: built.parts.Count, Time: header.Time.UnixNano(),
+	}
+}
+
+// publishChunks spreads a proposal through the relays. held is its block, or nil.
+func (n *node) publishChunks(proposal chain.SignedMessage, held *candidate) {
+	switch {
+	case held == nil:
+		n.gossip.PublishProposal(proposal, nil)
+	case held.parts != nil:
+		n.gossip.PublishProposal(proposal, held.parts)
+		n.pool.ObserveProposal(chain.Address(held.block.Header.ProposerAddress), held.block.Transactions)
+		n.scheduleBody(held)
+	default:
+		n.startTask(func() error {
+			n.gossip.PublishProposal(proposal, gossip.SplitBlock(held.encoded))
+			return nil
+		})
+	}
 }

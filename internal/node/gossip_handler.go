@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/recipe"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -21,7 +22,11 @@ func (h gossipHandler) OnProposal(proposal chain.SignedMessage) {
 }
 
 func (h gossipHandler) OnBlock(height int64, id chain.BlockID, encoded []byte) {
-	h.runAtHeight(height, func() { h.receiveBlock(id, encoded) })
+	h.runAtHeight(height, func() { h.receiveBlock(id, encoded, nil) })
+}
+
+func (h gossipHandler) OnAssembledBlock(block *recipe.Block) {
+	h.runAtHeight(block.Height, func() { h.receiveBlock(block.ID, block.Encoded, block.HashTransactions) })
 }
 
 func (h gossipHandler) OnVotes(group *chain.VoteGroup) {
@@ -70,11 +75,11 @@ func (h gossipHandler) handleStatements(statements []gossip.Statement) {
 	h.dispatchEvent(event)
 }
 
-func (h gossipHandler) handleBadBlock(height int64, id chain.BlockID) {
+func (h gossipHandler) OnBadBlock(height int64, id chain.BlockID) {
 	h.dispatchEvent(consensus.BlockUnavailable{Height: height, Block: id})
 }
 
-func (h gossipHandler) handleBlockProgress(height int64, round int32) {
+func (h gossipHandler) OnBlockProgress(height int64, round int32) {
 	h.dispatchEvent(consensus.BlockProgress{Height: height, Round: round})
 }
 

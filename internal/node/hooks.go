@@ -6,6 +6,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/recipe"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 )
 
@@ -17,6 +18,7 @@ type Hooks struct {
 	EditTransactions func(transactions [][]byte) [][]byte
 	// EditRecovery replaces each recovery payload that the signer session sends.
 	EditRecovery func(payload []byte) []byte
+	Blocks       recipe.Hooks
 	Gossip       gossip.Hooks
 	Signer       client.Hooks
 	// IsWithheld becomes mesh.Mesh.IsWithheld.

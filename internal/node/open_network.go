@@ -22,6 +22,7 @@ func (n *node) openNetwork() error {
 		if endorsement == nil {
 			return errors.New("the signer credential has no endorsement; replace it with `haltsafe signer credential issue`")
 		}
+		n.endorsements = map[chain.Address]*chain.Endorsement{n.address: endorsement}
 	}
 	n.host, err = p2p.New(p2p.Options{
 		Config: n.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash,
@@ -44,7 +45,7 @@ func (n *node) openMesh() {
 	n.mesh = meshnet.New(n.host, meshnet.Options{
 		State: n.executor.State(), Handler: gossipHandler{n}, Logger: n.env.Logger, IsWithheld: n.hooks.IsWithheld,
 
-		Blocks: meshnet.BlockOptions{},
+		BlockHooks: n.hooks.Blocks,
 
 		Statements: meshnet.StatementOptions{},
 
@@ -60,10 +61,10 @@ func (n *node) openGossip() {
 		signerProbe = n.signer
 	}
 	n.gossip = gossip.New(n.host, gossip.Options{
-		ChainID: state.ChainID, Handler: handler, OnStatements: handler.handleStatements, OnBadBlock: handler.handleBadBlock,
+		ChainID: state.ChainID, Handler: handler, OnStatements: handler.handleStatements, OnBadBlock: handler.OnBadBlock,
 		OnRecoveryFrom: handler.handleRecovery, OnPreference: handler.handlePreference,
 		OnCongestedValidators: handler.handleCongestion, OnBody: handler.handleBody,
-		OnBlockProgress: handler.handleBlockProgress, Signer: signerProbe, Hooks: n.hooks.Gossip, Logger: n.env.Logger,
+		OnBlockProgress: handler.OnBlockProgress, Signer: signerProbe, Hooks: n.hooks.Gossip, Logger: n.env.Logger,
 	})
 	n.network = n.gossip
 }

@@ -17,6 +17,8 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+
+	"github.com/haltsafe/haltsafe/internal/chain/wire"
 )
 
 const (
@@ -114,65 +116,36 @@ func computeTransactionSize(transaction []byte) int {
 
 // CutEntry decodes the entry at the start of encoded. Its transactions share the memory of encoded.
 func CutEntry(encoded []byte) (entry Entry, id ID, remainder []byte, err error) {
-	input := decoder{remainder: encoded}
+	input := wire.NewReader(encoded)
 	var incarnation [incarnationSize]byte
-	copy(incarnation[:], input.cutBytes("incarnation", incarnationSize))
+	copy(incarnation[:], input.ReadBytes("incarnation", incarnationSize))
 	entry.Incarnation = binary.BigEndian.Uint64(incarnation[:])
-	entry.Height = int64(input.cutUvarint("height", math.MaxInt64))
-	count := input.cutUvarint("count", 4*MaxEntryTransactions+3)
+	entry.Height = int64(input.ReadUvarint("height", math.MaxInt64))
+	count := input.ReadUvarint("count", 4*MaxEntryTransactions+3)
 	if count&1 != 0 {
-		entry.Previous = input.cutID("previous")
+		entry.Previous = readID(&input, "previous")
 	}
 	if count&2 != 0 {
-		entry.Settled = input.cutID("settled")
+		entry.Settled = readID(&input, "settled")
 	}
 	entry.Transactions = make([][]byte, count/4)
 	for index := range entry.Transactions {
-		size := input.cutUvarint("transaction length", MaxTransactionBytes)
-		entry.Transactions[index] = input.cutBytes("transaction", int(size))
+		size := input.ReadUvarint("transaction length", MaxTransactionBytes)
+		entry.Transactions[index] = input.ReadBytes("transaction", int(size))
 	}
 	switch {
-	case input.err != nil:
-		return Entry{}, ID{}, nil, input.err
+	case input.GetError() != nil:
+		return Entry{}, ID{}, nil, fmt.Errorf("%w: %w", ErrMalformed, input.GetError())
 	case len(entry.Transactions) == 0:
 		return Entry{}, ID{}, nil, fmt.Errorf("%w: it has no transaction", ErrMalformed)
 	}
-	return entry, ComputeID(encoded[:len(encoded)-len(input.remainder)]), input.remainder, nil
+	remainder = input.GetRemainder()
+	return entry, ComputeID(encoded[:len(encoded)-len(remainder)]), remainder, nil
 }
 
-// decoder returns zero values after its first error.
-type decoder struct {
-	remainder []byte
-	err       error
-}
-
-func (d *decoder) cutBytes(field string, size int) (value []byte) {
-	if d.err == nil && size > len(d.remainder) {
-		d.err = fmt.Errorf("%w: %s has %d bytes, expected %d", ErrMalformed, field, len(d.remainder), size)
-	}
-	if d.err == nil {
-		value, d.remainder = d.remainder[:size:size], d.remainder[size:]
-	}
-	return value
-}
-
-func (d *decoder) cutID(field string) (id ID) {
-	if copy(id[:], d.cutBytes(field, IDSize)); d.err == nil && id.IsZero() {
-		d.err = fmt.Errorf("%w: %s is present and zero", ErrMalformed, field)
+func readID(input *wire.Reader, field string) (id ID) {
+	if input.ReadInto(field, id[:]); id.IsZero() {
+		input.SetError(fmt.Errorf("%s is present and zero", field))
 	}
 	return id
-}
-
-func (d *decoder) cutUvarint(field string, limit uint64) uint64 {
-	switch value, size := binary.Uvarint(d.remainder); {
-	case d.err != nil:
-	case size != computeUvarintSize(value):
-		d.err = fmt.Errorf("%w: %s is not a minimal uvarint", ErrMalformed, field)
-	case value > limit:
-		d.err = fmt.Errorf("%w: %s is %d, limit is %d", ErrMalformed, field, value, limit)
-	default:
-		d.remainder = d.remainder[size:]
-		return value
-	}
-	return 0
 }

@@ -2,24 +2,81 @@ package meshnet
 
 import (
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/recipe"
 )
 
-// BlockHandler receives blocks.
+// BlockHandler receives the events of a recipe.Node, outside the loop.
 type BlockHandler interface {
 	OnProposal(proposal chain.SignedMessage)
-	OnBlock(height int64, id chain.BlockID, encoded []byte)
+	OnAssembledBlock(block *recipe.Block)
+	OnBlockProgress(height int64, round int32)
+	OnBadBlock(height int64, id chain.BlockID)
 	LoadBlock(height int64, id chain.BlockID) []byte
 }
 
-// BlockOptions configures the protocol for blocks.
-type BlockOptions struct{}
+type blocks struct {
+	network *Network
+	// protocol belongs to the loop.
+	protocol *recipe.Blocks
+}
 
-type blocks struct{ network *Network }
+func newBlocks(network *Network) *blocks {
+	protocol := recipe.New(network.loop.Mesh, network.feeds, recipeNode{network})
+	protocol.Hooks = network.options.BlockHooks
+	return &blocks{network, protocol}
+}
 
-func newBlocks(network *Network) *blocks { return &blocks{network: network} }
+func (b *blocks) setState(state *chain.State, _ *chain.VoteGroup) { b.protocol.SetState(state) }
+func (b *blocks) setRound(round int32)                            { b.protocol.SetRound(round) }
+func (b *blocks) setAppliedHeight(height int64)                   { b.protocol.SetAppliedHeight(height) }
 
-func (*blocks) setState(*chain.State, *chain.VoteGroup) {}
-func (*blocks) setRound(int32)                          {}
-func (*blocks) setAppliedHeight(int64)                  {}
+// FetchBlock requests a block of the current height from peers until OnAssembledBlock delivers it.
+func (b *blocks) FetchBlock(height int64, id chain.BlockID) {
+	b.network.loop.Post(func() { b.protocol.FetchBlock(height, id) })
+}
 
-func (*blocks) FetchBlock(int64, chain.BlockID) {}
+// PublishProposal spreads a proposal of one of this node's keys.
+func (b *blocks) PublishProposal(proposal recipe.Proposal) {
+	b.network.loop.Post(func() { b.protocol.PublishProposal(proposal) })
+}
+
+// GetID returns the node that a proposal's endorsement must name.
+func (b *blocks) GetID() p2p.ID { return b.network.host.ID() }
+
+// SendProposalTo sends a proposal to one peer, without keeping it. Test networks equivocate with it.
+func (b *blocks) SendProposalTo(id p2p.ID, proposal recipe.Proposal) {
+	b.network.loop.Post(func() {
+		if peer := b.network.loop.Mesh.FindPeer(mesh.NodeID(id)); peer != nil {
+			b.protocol.SendProposalTo(peer, proposal)
+		}
+	})
+}
+
+// recipeNode implements recipe.Node. Rounds and the node's own requests bound its callbacks.
+type recipeNode struct{ *Network }
+
+func (n recipeNode) HandleProposal(proposal chain.SignedMessage) {
+	n.callbacks.push(func() { n.options.Handler.OnProposal(proposal) })
+}
+
+func (n recipeNode) HandleBlock(block *recipe.Block) {
+	n.callbacks.push(func() { n.options.Handler.OnAssembledBlock(block) })
+}
+
+func (n recipeNode) HandleProgress(height int64, round int32) {
+	n.callbacks.pushOptional(0, func() { n.options.Handler.OnBlockProgress(height, round) })
+}
+
+func (n recipeNode) HandleMalformedRecipe(height int64, id chain.BlockID) {
+	n.callbacks.push(func() { n.options.Handler.OnBadBlock(height, id) })
+}
+
+func (n recipeNode) GetCommit(height int64) *chain.VoteGroup {
+	return n.votes.protocol.GetCommit(height)
+}
+
+func (n recipeNode) LoadBlock(height int64, id chain.BlockID) []byte {
+	return n.options.Handler.LoadBlock(height, id)
+}

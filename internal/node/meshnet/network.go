@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/mesh/feed"
 	"github.com/haltsafe/haltsafe/internal/mesh/meshhost"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/recipe"
 )
 
 // Handler receives what the network delivers.
@@ -32,7 +33,7 @@ type Options struct {
 	// IsWithheld becomes mesh.Mesh.IsWithheld.
 	IsWithheld func(protocol mesh.ProtocolID, header []byte) bool
 
-	Blocks BlockOptions
+	BlockHooks recipe.Hooks
 
 	Statements StatementOptions
 

@@ -24,7 +24,12 @@ const (
 	// HashedKilobyte is SHA-256, and CodedKilobyte is Reed-Solomon coding of a block with 50 data chunks.
 	HashedKilobyte
 	CodedKilobyte
+	// HashedTransaction is one transaction's hash, and MerkleLeaf its share of a block's Merkle tree.
 	HashedTransaction
+	MerkleLeaf
+	// CopiedKilobyte is a copy into new memory, and TableLookup one access to a large map or slice.
+	CopiedKilobyte
+	TableLookup
 	CheckedTransaction
 	ExecutedTransaction
 	Signing

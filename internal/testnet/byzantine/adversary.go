@@ -15,6 +15,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/recipe"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
@@ -53,6 +54,7 @@ func NewHooks(ctx context.Context, config Config) node.Hooks {
 		EditRecovery:     a.falsifyAttestation,
 		IsWithheld:       a.isWithheld,
 		Signer:           client.Hooks{EditFrame: a.forgeProofs},
+		Blocks:           recipe.Hooks{EditRecipe: a.corruptRecipe, EditPart: a.corruptChunk},
 		Gossip: gossip.Hooks{
 			DropMessage: a.dropMessage, EditShards: a.corruptParity, EditChunk: a.corruptChunk,
 			ClaimsAllReachable: func() bool { return a.countIfActive(scenario.FalseReachability) },
@@ -99,7 +101,7 @@ func (a *adversary) isWithheld(protocol mesh.ProtocolID, header []byte) bool {
 	case mesh.ProtocolVotes:
 		isAffected = header[0] == votefeed.KindForwarded
 	case mesh.ProtocolRecipes:
-		isAffected = true
+		isAffected = recipe.IsData(header)
 	}
 	return isAffected && a.countIfActive(scenario.Withhold)
 }
@@ -109,6 +111,16 @@ func (a *adversary) corruptParity(shards [][]byte) {
 	if a.countIfActive(scenario.BadShards) {
 		shards[len(shards)-1][0] ^= 1
 	}
+}
+
+// corruptRecipe changes a byte of the block's header, which is a recipe's first literal.
+func (a *adversary) corruptRecipe(encoded []byte) []byte {
+	const headerOffset = 16
+	if a.countIfActive(scenario.BadShards) {
+		encoded = bytes.Clone(encoded)
+		encoded[headerOffset] ^= 1
+	}
+	return encoded
 }
 
 func (a *adversary) corruptChunk(data []byte) []byte {

@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/node/meshnet"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/recipe"
 )
 
 const (
@@ -45,12 +48,18 @@ func (e *equivocator) handleTick() {
 }
 
 func (e *equivocator) sendMessages(state *chain.State, validatorIndex, side int, recipients []p2p.ID) {
-	id, parts := e.buildEmptyBlock(state, state.LastBlockID.Timestamp().Add(time.Duration(1+side)))
+	id, content := e.buildEmptyBlock(state, state.LastBlockID.Timestamp().Add(time.Duration(1+side)))
 	position := chain.Position{Height: state.Height + 1, Step: chain.StepProposal}
-	if relays, isGossip := e.network.(*gossip.Gossip); isGossip && state.Validators.ProposerAt(0) == validatorIndex {
+	if state.Validators.ProposerAt(0) == validatorIndex {
 		proposal := e.signMessage(state, chain.Message{Position: position, Block: id, POLRound: -1})
 		for _, peer := range recipients {
-			relays.SendProposalTo(peer, proposal, parts)
+			switch network := e.network.(type) {
+			case *gossip.Gossip:
+				network.SendProposalTo(peer, proposal, gossip.SplitBlock(content.Encoded))
+			case *meshnet.Network:
+				endorsement := e.endorseNode(state.ChainID, chain.PublicKey(network.GetID()))
+				network.SendProposalTo(peer, recipe.Proposal{SignedMessage: proposal, Endorsement: endorsement, Content: content})
+			}
 		}
 	}
 	for _, position.Step = range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
@@ -71,14 +80,23 @@ func (e *equivocator) signMessage(state *chain.State, message chain.Message) cha
 	return signed
 }
 
-func (e *equivocator) buildEmptyBlock(state *chain.State, blockTime time.Time) (chain.BlockID, *gossip.Parts) {
+func (e *equivocator) buildEmptyBlock(state *chain.State, blockTime time.Time) (chain.BlockID, *recipe.Content) {
 	block, proposer := &chain.Block{LastCommit: e.executor.LastCommit()}, e.PublicKey.Address()
 	block.Header = execution.NewHeader(state, block, sha256.Sum256(nil), blockTime, proposer[:])
 	encoded, err := block.Encode()
 	if err != nil {
 		panic(fmt.Sprintf("encode the empty block after height %d: %v", state.Height, err))
 	}
-	parts := gossip.SplitBlock(encoded)
-	id := chain.BlockID{Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: blockTime.UnixNano()}
-	return id, parts
+	// Both data paths carry the form of ID that all rules allow.
+	id, _ := parts.ComputeID(chain.RulesV1, block, encoded)
+	return id, &recipe.Content{Block: block, Encoded: encoded}
+}
+
+// endorseNode uses the consensus key as its own credential.
+func (e *equivocator) endorseNode(chainID string, nodeKey chain.PublicKey) *chain.Endorsement {
+	return &chain.Endorsement{
+		Validator: e.PublicKey, Credential: e.PublicKey,
+		CredentialSignature: chain.Signature(ed25519.Sign(e.PrivateKey, chain.GetCredentialSignBytes(chainID, e.PublicKey))),
+		NodeSignature:       chain.Signature(ed25519.Sign(e.PrivateKey, chain.GetNodeSignBytes(chainID, nodeKey))),
+	}
 }

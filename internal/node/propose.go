@@ -1,0 +1,122 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
+	"github.com/haltsafe/haltsafe/internal/consensus"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/recipe"
+)
+
+// minProposalBytes crosses any link in one round trip.
+const minProposalBytes = 8 << 10
+
+// computeProposalLimit returns the transaction bytes of a proposal on the mesh. Each timed-out round halves it.
+func computeProposalLimit(params chain.Params, timedOutRoundCount int) int64 {
+	return max(minProposalBytes, params.MaxBlockBytes>>timedOutRoundCount)
+}
+
+// reapTransactions returns the transactions of a new block on the mesh, and their hashes or nil.
+func (n *node) reapTransactions(maxBytes int64) ([][]byte, []chain.Hash) {
+	return n.pool.Reap(maxBytes), nil
+}
+
+func (n *node) buildBlock(request consensus.BuildBlock) {
+	height, state, decidedCommit := n.height.getNumber(), n.height.State, n.height.LastCommit
+	sizeLimit := n.height.reapLimit
+	if request.TimedOutRoundCount > 0 {
+		sizeLimit = n.height.blockSizeLimit // The application may be too slow for reapLimit.
+	}
+	n.height.hasBuilt = true
+	startTime := platform.ReadBootClock()
+	n.startTask(func() error {
+		input := execution.BuildRequest{Height: height, Now: n.env.Now(), Proposer: request.Proposer}
+		if input.LastCommit = n.network.GetCommit(height - 1); input.LastCommit == nil {
+			input.LastCommit = decidedCommit
+		}
+		if request.UseEarliestTime {
+			input.Now = time.Unix(0, 0)
+		}
+		if n.mesh != nil {
+			input.Transactions, input.TransactionHashes = n.reapTransactions(
+				computeProposalLimit(state.Params, request.TimedOutRoundCount))
+		} else {
+			input.Transactions = n.takeTransactions(state.LastBlockID, sizeLimit)
+		}
+		if n.config.ProxyApp != "" {
+			input.Transactions = truncateAfterTimeouts(input.Transactions, request.TimedOutRoundCount)
+		}
+		built, err := n.buildCandidate(state.Rules, input)
+		if errors.Is(err, execution.ErrInvalidBlock) {
+			n.env.Logger.Warn("refused this node's own block", "height", height, "error", err)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		n.runAtHeight(height, func() {
+			n.addCandidate(built)
+			event := consensus.BlockBuilt{
+				Height: height, Round: request.Round, Block: built.id, Duration: platform.ReadBootClock() - startTime,
+			}
+			n.enqueueEvent(event)
+			n.announceSlowBuild(event)
+		})
+		return n.storeCandidate(height, built)
+	})
+}
+
+// buildCandidate runs outside the mutex.
+func (n *node) buildCandidate(rules chain.RulesVersion, input execution.BuildRequest) (*candidate, error) {
+	block, err := n.executor.BuildBlock(n.ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	if n.hooks.EditTransactions != nil {
+		block = new(*block) // The executor remembers the hashes of its own.
+		block.Transactions = n.hooks.EditTransactions(block.Transactions)
+		_, dataHash := chain.HashTransactions(block.Transactions)
+		block.Header.DataHash = dataHash[:]
+	}
+	built := &candidate{block: block, validated: true, valid: true}
+	if built.encoded, err = block.Encode(); err != nil {
+		return nil, err
+	}
+	if n.mesh != nil {
+		built.id, built.manifest = parts.ComputeID(rules, block, built.encoded)
+	} else {
+		n.splitCandidate(built)
+	}
+	// ABCI gives the proposer's application ProcessProposal too. The built-in one accepts its own blocks.
+	if n.config.ProxyApp != "" {
+		err = n.executor.ValidateBlock(n.ctx, block, built.id, len(built.encoded), input.LastCommit)
+	}
+	if err == nil {
+		built.transactionHashes, err = n.executor.GetTransactionHashes(block)
+	}
+	return built, err
+}
+
+func (n *node) publishProposal(signed chain.SignedMessage) {
+	held, validators := n.height.blocks[signed.Block], n.height.State.Validators
+	if n.mesh == nil {
+		n.publishChunks(signed, held)
+		return
+	}
+	proposer := validators.At(validators.ProposerAt(signed.Round)).Address
+	proposal := recipe.Proposal{SignedMessage: signed, Endorsement: n.endorsements[proposer]}
+	if proposal.Endorsement == nil {
+		n.env.Logger.Warn("cannot publish a proposal, since its key has not endorsed this node", "validator", proposer)
+		return
+	}
+	if held != nil && held.valid {
+		proposal.Content = &recipe.Content{
+			Block: held.block, Encoded: held.encoded, Manifest: held.manifest, TransactionHashes: held.transactionHashes,
+		}
+		n.pool.ObserveProposal(proposer, held.block.Transactions)
+	}
+	n.mesh.PublishProposal(proposal)
+}

@@ -1,0 +1,289 @@
+package recipe
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/mesh/feed"
+)
+
+const (
+	// maxBlockCount bounds the blocks in memory. The store keeps those that a lock refers to.
+	maxBlockCount = 8
+	// progressInterval spaces the calls of HandleProgress.
+	progressInterval = 100 * time.Millisecond
+	// commitPollInterval spaces the searches for missing precommits.
+	commitPollInterval = 10 * time.Millisecond
+)
+
+// Blocks is one node's state.
+type Blocks struct {
+	Hooks Hooks
+
+	mesh  *mesh.Mesh
+	feeds *feed.Feeds
+	node  Node
+	// peers is indexed by mesh.Peer.Index.
+	peers   []*peerState
+	batches batchStore
+
+	// state precedes height, and is nil before the first SetState.
+	state                 *chain.State
+	height, appliedHeight int64
+	round                 int32
+	proposals             []*storedProposal
+	// blocks is in order of arrival.
+	blocks []*trackedBlock
+
+	startTimer, advanceTimer *mesh.Timer
+	server
+}
+
+type peerState struct {
+	*mesh.Peer
+	// requests are those of the peer, oldest first.
+	requests []*request
+	// requestSize is the number of parts in the next request to the peer.
+	requestSize int
+	// isSuspect is set from an expired or fruitless request until the peer's next part.
+	isSuspect bool
+}
+
+// trackedBlock is one that a proposal, consensus or a peer has named.
+type trackedBlock struct {
+	blockKey
+	assembly
+	fetch
+	// complete is nil until the block matches its ID.
+	complete *Block
+	// isRequired is set if consensus needs the block, whatever the round.
+	isRequired, isDelivered, isSearchedInStore bool
+	// hasMalformedRecipe is set until the Node knows of it.
+	hasMalformedRecipe bool
+	reportableAt       time.Duration
+}
+
+// New registers the protocol with feeds.
+func New(m *mesh.Mesh, feeds *feed.Feeds, node Node) *Blocks {
+	b := &Blocks{mesh: m, feeds: feeds, node: node, batches: batchStore{batchesByTag: map[batchTag]*retainedBatch{}}}
+	b.startTimer, b.advanceTimer = m.NewTimer(b.startProposals), m.NewTimer(b.advanceBlocks)
+	b.serveTimer, b.offerTimer = m.NewTimer(b.serveRequests), m.NewTimer(b.sendOffers)
+	b.loadTimer = m.NewTimer(b.loadRequestedBlock)
+	feeds.Register(mesh.ProtocolRecipes, b)
+	return b
+}
+
+// SetState moves to the height after state.
+func (b *Blocks) SetState(state *chain.State) {
+	b.state, b.height = state, state.Height+1
+	b.blocks = slices.DeleteFunc(b.blocks, func(block *trackedBlock) bool {
+		return block.Height < state.Height || block.Height == state.Height && block.ID != state.LastBlockID
+	})
+	b.batches.expireBatches(b.height, b.mesh.Now())
+	b.SetRound(0)
+}
+
+// SetRound records that consensus has entered round at the current height.
+func (b *Blocks) SetRound(round int32) {
+	b.round = round
+	b.proposals = slices.DeleteFunc(b.proposals, func(stored *storedProposal) bool {
+		return b.getValidators(stored.Position) == nil
+	})
+	b.startProposals()
+}
+
+// SetAppliedHeight ends the fetches up to height. Catch-up passes heights without a SetState.
+func (b *Blocks) SetAppliedHeight(height int64) { b.appliedHeight = height }
+
+// AddBatch takes all transactions of a batch, in order, and the hash of each. Neither may be modified afterwards.
+func (b *Blocks) AddBatch(source batch.Reference, transactions [][]byte, hashes []chain.Hash) {
+	b.batches.addBatch(&retainedBatch{
+		tag: getBatchTag(source.Hash[:]), transactions: transactions, hashes: hashes, height: b.height, addedAt: b.mesh.Now(),
+	})
+	if slices.ContainsFunc(b.blocks, b.isNeeded) {
+		b.advanceTimer.FireWithin(1) // The batch is forwarded first.
+	}
+}
+
+// FetchBlock requests a block of the current height until Node.HandleBlock gets it, even if it did before.
+func (b *Blocks) FetchBlock(height int64, id chain.BlockID) {
+	if height != b.height {
+		return
+	}
+	block := b.trackBlock(blockKey{height, id})
+	if !b.isNeeded(block) { // Votes can overtake the proposal.
+		block.scheduleFetch(b.mesh.Now(), fetchDelay)
+	}
+	block.isRequired, block.isDelivered = true, false
+	b.advanceBlock(block)
+}
+
+func (b *Blocks) findBlock(key blockKey) *trackedBlock {
+	for _, block := range b.blocks {
+		if block.blockKey == key {
+			return block
+		}
+	}
+	return nil
+}
+
+// trackBlock evicts the oldest block that is not needed, or else the oldest that is only proposed, or else the oldest.
+func (b *Blocks) trackBlock(key blockKey) *trackedBlock {
+	if block := b.findBlock(key); block != nil {
+		return block
+	}
+	if len(b.blocks) == maxBlockCount {
+		index := slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !b.isNeeded(block) })
+		if index < 0 {
+			index = max(0, slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !block.isRequired }))
+		}
+		b.blocks = slices.Delete(b.blocks, index, index+1)
+	}
+	b.blocks = append(b.blocks, &trackedBlock{blockKey: key})
+	return b.blocks[len(b.blocks)-1]
+}
+
+// isNeeded reports whether consensus may yet need block from this protocol.
+func (b *Blocks) isNeeded(block *trackedBlock) bool {
+	isProposed := func(stored *storedProposal) bool {
+		return stored.isStarted && stored.getKey() == block.blockKey && b.isImminent(stored.Position)
+	}
+	return !block.isDelivered && block.Height >= b.height && block.Height > b.appliedHeight &&
+		(block.isRequired || slices.ContainsFunc(b.proposals, isProposed))
+}
+
+func (b *Blocks) startAssembly(stored *storedProposal) {
+	block := b.trackBlock(stored.getKey())
+	if block.complete != nil {
+		return
+	}
+	block.firstSource = stored.sender
+	block.scheduleFetch(b.mesh.Now(), 0)
+	if len(stored.recipe) == 0 {
+		return
+	}
+	segments, blockBytes, err := decodeRecipe(stored.recipe)
+	if block.hasMalformedRecipe = err != nil; err == nil {
+		block.setRecipe(segments, blockBytes)
+		if !block.hasSegment(segmentOmitted) {
+			block.scheduleFetch(b.mesh.Now(), fetchDelay)
+		}
+	}
+}
+
+func (b *Blocks) advanceBlocks() {
+	for _, block := range b.blocks {
+		b.advanceBlock(block)
+	}
+}
+
+// advanceBlock takes every step that is due for block.
+func (b *Blocks) advanceBlock(block *trackedBlock) {
+	if !b.isNeeded(block) {
+		return
+	}
+	if block.hasMalformedRecipe && block.Height == b.height {
+		block.hasMalformedRecipe = false
+		b.node.HandleMalformedRecipe(block.Height, block.ID)
+	}
+	if block.complete == nil {
+		b.assembleBlock(block)
+	}
+	switch {
+	case block.complete == nil:
+		b.continueFetch(block)
+	case block.Height == b.height:
+		block.isDelivered = true
+		b.node.HandleBlock(block.complete)
+	}
+}
+
+func (b *Blocks) assembleBlock(block *trackedBlock) {
+	if block.resolveSegments(&b.batches, func() *chain.VoteGroup { return b.node.GetCommit(block.Height - 1) }) {
+		b.recordProgress(block)
+		block.postponeFetch(b.mesh.Now())
+		if block.manifest == nil && block.isFilled() {
+			b.checkAssembly(block)
+		}
+	}
+	if block.isVerified() {
+		b.finishBlock(block)
+	} else if block.hasSegment(segmentSignatures) && block.stage == stageWaiting {
+		b.advanceTimer.FireWithin(commitPollInterval)
+	}
+}
+
+// checkAssembly derives the manifest from a block that its recipe has filled. A mismatch does not prove that the
+// proposer is at fault: any validator can give it another valid signature for the same precommit.
+func (b *Blocks) checkAssembly(block *trackedBlock) {
+	manifest := parts.NewManifest(len(block.buffer), block.hashes)
+	if manifest.Hash() == block.ID.PartsHash && parts.HasManifest(block.ID) ||
+		!parts.HasManifest(block.ID) && parts.MatchesID(block.ID, block.buffer) {
+		block.setManifest(manifest)
+	} else {
+		block.fetchAt = min(block.fetchAt, b.mesh.Now())
+	}
+}
+
+// finishBlock requires that all parts match the manifest.
+func (b *Blocks) finishBlock(block *trackedBlock) {
+	if source := block.manifestSource; source != nil && !parts.MatchesID(block.ID, block.buffer) {
+		b.mesh.Disconnect(source.Peer, newManifestError(block.blockKey))
+		block.discardManifest()
+		return
+	}
+	slices.SortFunc(block.runs, func(x, y placedRun) int { return cmp.Compare(x.offset, y.offset) })
+	block.complete = &Block{Height: block.Height, ID: block.ID, Encoded: block.buffer, runs: block.runs}
+	block.unresolved, block.fetch = nil, fetch{}
+	b.offerTimer.FireWithin(0)
+}
+
+// addLocalCopy completes block from bytes that match its ID. manifest may be nil.
+func (b *Blocks) addLocalCopy(block *trackedBlock, encoded []byte, manifest parts.Manifest) {
+	if block.complete != nil {
+		return
+	}
+	if manifest == nil {
+		manifest = parts.ComputeManifest(encoded)
+	}
+	block.assembly, block.fetch = assembly{buffer: encoded, manifest: manifest}, fetch{}
+	for index := range parts.CountParts(len(encoded)) {
+		block.verified.Set(index)
+	}
+	b.finishBlock(block)
+}
+
+func (b *Blocks) recordProgress(block *trackedBlock) {
+	b.offerTimer.FireWithin(offerInterval)
+	stored := b.findProposal(newPosition(b.height, b.round))
+	if now := b.mesh.Now(); stored != nil && stored.getKey() == block.blockKey && now >= block.reportableAt {
+		block.reportableAt = now + progressInterval
+		b.node.HandleProgress(b.height, b.round)
+	}
+}
+
+// AddPeer implements mesh.Protocol.
+func (b *Blocks) AddPeer(peer *mesh.Peer) {
+	for len(b.peers) <= peer.Index {
+		b.peers = append(b.peers, nil)
+	}
+	b.peers[peer.Index] = &peerState{Peer: peer, requestSize: minRequestSize}
+	b.advanceTimer.FireWithin(0)
+}
+
+// RemovePeer implements mesh.Protocol.
+func (b *Blocks) RemovePeer(peer *mesh.Peer) {
+	b.peers[peer.Index] = nil
+	for _, block := range b.blocks {
+		block.sources = slices.DeleteFunc(block.sources, func(asked *source) bool { return asked.Peer == peer })
+	}
+	b.advanceTimer.FireWithin(0)
+}
+
+// ResumeSending implements mesh.Protocol.
+func (b *Blocks) ResumeSending(*mesh.Peer) { b.serveTimer.FireWithin(0) }

@@ -1,0 +1,55 @@
+package recipe
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/wire"
+)
+
+// segment is a range of a block's encoding, and its source.
+type segment struct {
+	kind              segmentKind
+	offset, byteCount int
+	// data is a literal, or the bitmap of signers.
+	data []byte
+	// These describe a run.
+	tag          batchTag
+	first, count int
+}
+
+// decodeRecipe returns segments that share the memory of encoded, and the size of the block.
+func decodeRecipe(encoded []byte) (segments []segment, blockBytes int, err error) {
+	const kindCount = int(segmentKindCount)
+	input := wire.NewReader(encoded)
+	var tags []batchTag
+	for input.HasRemainder() {
+		header := input.ReadInt("segment header", (chain.MaxBlockBytesLimit-blockBytes+1)*kindCount-1)
+		next := segment{kind: segmentKind(header % kindCount), offset: blockBytes, byteCount: header / kindCount}
+		switch next.kind {
+		case segmentLiteral:
+			next.data = input.ReadBytes("literal", next.byteCount)
+		case segmentSignatures:
+			next.data = input.ReadBytes("signers", input.ReadInt("bitmap length", chain.MaxValidators/8))
+		case segmentRun:
+			number := input.ReadInt("batch number", len(tags))
+			next.first = input.ReadInt("transaction index", chain.MaxBlockBytesLimit)
+			next.count = input.ReadInt("transaction count", next.byteCount/computeFieldBytes(nil))
+			if number == len(tags) {
+				var tag [batchTagBytes]byte
+				input.ReadInto("batch tag", tag[:])
+				tags = append(tags, getBatchTag(tag[:]))
+			}
+			next.tag = tags[number]
+		}
+		if next.byteCount == 0 {
+			input.SetError(fmt.Errorf("segment %d is empty", len(segments)))
+		}
+		segments, blockBytes = append(segments, next), blockBytes+next.byteCount
+	}
+	if len(segments) == 0 {
+		return nil, 0, errors.New("recipe has no segment")
+	}
+	return segments, blockBytes, input.GetError()
+}

@@ -1,0 +1,326 @@
+package recipe
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
+)
+
+const (
+	// A fetch starts once no missing batch has arrived for fetchDelay, and at the latest after maxFetchDelay.
+	fetchDelay    = 150 * time.Millisecond
+	maxFetchDelay = 300 * time.Millisecond
+	// It asks firstSourceCount peers, and all others if these lack a part after searchDelay.
+	firstSourceCount = 3
+	searchDelay      = 100 * time.Millisecond
+	// A request expires after a round trip and stallTimeout, unless a part of the block has arrived within stallTimeout.
+	stallTimeout = 200 * time.Millisecond
+	// After restartInterval without a part, every peer is asked again.
+	restartInterval = 4 * time.Second
+	fetchTick       = 50 * time.Millisecond
+	// A peer's requests double in size while it answers within two round trips and promptAnswerMargin.
+	minRequestSize     = 2
+	maxRequestSize     = 32
+	promptAnswerMargin = 20 * time.Millisecond
+	// maxRequestedParts bounds the parts of one block that are in flight.
+	maxRequestedParts = 48
+)
+
+type fetchStage uint8
+
+const (
+	stageWaiting fetchStage = iota
+	stageFirstSources
+	stageAllSources
+)
+
+// fetch is the search for a block's missing parts. A request subscribes to the peer's offers, so each part spreads as
+// soon as a node has verified it.
+type fetch struct {
+	stage                  fetchStage
+	fetchAt, latestFetchAt time.Duration
+	// receivedAt is the time of the last part, or of the start.
+	receivedAt time.Duration
+	// firstSource has sent the proposal, and may be nil or disconnected.
+	firstSource *mesh.Peer
+	sources     []*source
+	// manifestSource has sent a manifest that only the whole block can confirm, because the ID has a shard hash.
+	manifestSource *peerState
+}
+
+// source is a peer that has been asked for a block.
+type source struct {
+	*peerState
+	offered chain.Bitmap
+	// isBusy is set from a request until its answer. Unless the request expires, no other peer is asked for its content.
+	isBusy, owesManifest bool
+	owedParts            chain.Bitmap
+	requestedAt          time.Duration
+	requestedCount       int
+}
+
+func (f *fetch) scheduleFetch(now, delay time.Duration) {
+	f.stage, f.sources, f.fetchAt, f.latestFetchAt = stageWaiting, nil, now+delay, now
+	if delay > 0 {
+		f.latestFetchAt = now + maxFetchDelay
+	}
+}
+
+func (f *fetch) postponeFetch(now time.Duration) {
+	if f.stage == stageWaiting {
+		f.fetchAt = min(now+fetchDelay, f.latestFetchAt)
+	}
+}
+
+func (f *fetch) findSource(peer *peerState) *source {
+	for _, asked := range f.sources {
+		if asked.peerState == peer {
+			return asked
+		}
+	}
+	return nil
+}
+
+func (t *trackedBlock) discardManifest() {
+	t.manifest, t.verified, t.manifestSource = nil, nil, nil
+}
+
+func newManifestError(key blockKey) error {
+	return fmt.Errorf("manifest does not match block %v of height %d", key.ID, key.Height)
+}
+
+func (b *Blocks) continueFetch(block *trackedBlock) {
+	now := b.mesh.Now()
+	if block.stage == stageWaiting {
+		if now < block.fetchAt {
+			b.advanceTimer.FireWithin(block.fetchAt - now)
+			return
+		}
+		block.stage, block.fetchAt, block.receivedAt = stageFirstSources, now, now
+		b.loadTimer.FireWithin(0)
+	}
+	if now-block.receivedAt >= restartInterval {
+		if block.manifestSource != nil && len(block.sources) > 0 {
+			// The next manifest comes from a random peer, so that no near one can keep the true manifest out.
+			next := block.sources[b.mesh.Random.IntN(len(block.sources))]
+			block.firstSource, next.isSuspect = next.Peer, false
+			block.discardManifest()
+		}
+		block.sources, block.receivedAt = nil, now
+	}
+	missing, requestedCount, isManifestRequested := block.listMissingParts(), 0, false
+	unoffered := missing
+	for _, asked := range block.sources {
+		if asked.isBusy && now > max(asked.requestedAt+asked.RoundTrip, block.receivedAt)+stallTimeout {
+			asked.isSuspect = asked.isSuspect || len(asked.owedParts) > 0
+			asked.owedParts, asked.owesManifest, asked.requestSize = nil, false, minRequestSize
+		}
+		missing, requestedCount = missing.Without(asked.owedParts), requestedCount+asked.owedParts.Count()
+		isManifestRequested = isManifestRequested || asked.owesManifest
+		if !asked.isSuspect {
+			unoffered = unoffered.Without(asked.offered)
+		}
+	}
+	if now >= block.fetchAt+searchDelay && (block.manifest == nil || len(unoffered) > 0) ||
+		block.hasSegment(segmentOmitted) && block.firstSource != nil {
+		block.stage = stageAllSources
+	}
+	b.addSources(block, missing)
+	if block.manifest != nil {
+		b.requestParts(block, missing, maxRequestedParts-requestedCount)
+	} else if !isManifestRequested {
+		b.requestManifest(block, missing)
+	}
+	b.advanceTimer.FireWithin(max(fetchTick, (now-block.receivedAt)/4))
+}
+
+// addSources asks the proposal's sender first, and then the nearest peers. The first request also asks for data, which
+// saves a round trip if the peer has it.
+func (b *Blocks) addSources(block *trackedBlock, missing chain.Bitmap) {
+	if block.stage == stageFirstSources && len(block.sources) >= firstSourceCount {
+		return
+	}
+	peers := slices.DeleteFunc(slices.Clone(b.mesh.GetPeers()), func(peer *mesh.Peer) bool {
+		return block.findSource(b.peers[peer.Index]) != nil || block.stage == stageFirstSources && !peer.IsUsable()
+	})
+	getDelay := func(peer *mesh.Peer) time.Duration {
+		switch {
+		case b.peers[peer.Index].isSuspect:
+			return mesh.Never
+		case peer == block.firstSource:
+			return 0
+		}
+		return peer.RoundTrip
+	}
+	slices.SortStableFunc(peers, func(x, y *mesh.Peer) int { return cmp.Compare(getDelay(x), getDelay(y)) })
+	for _, peer := range peers {
+		if block.stage == stageFirstSources && len(block.sources) == firstSourceCount {
+			return
+		}
+		added := &source{peerState: b.peers[peer.Index]}
+		if block.sources = append(block.sources, added); len(block.sources) == 1 && block.manifest == nil {
+			b.sendRequest(block, added, true, b.selectParts(missing, 4*minRequestSize, nil))
+		} else {
+			b.sendRequest(block, added, false, nil)
+		}
+	}
+}
+
+func (b *Blocks) sendRequest(block *trackedBlock, to *source, needsManifest bool, requested chain.Bitmap) {
+	to.isBusy, to.owesManifest, to.owedParts = true, needsManifest, requested
+	to.requestedAt, to.requestedCount = b.mesh.Now(), requested.Count()
+	flag := byte(0)
+	if needsManifest {
+		flag = 1
+	}
+	b.sendMessage(to.Peer, kindRequest, block.blockKey, []byte{flag}, requested)
+}
+
+// listIdleSources returns those that offer a part, nearest first and suspect ones last.
+func (f *fetch) listIdleSources() []*source {
+	idle := slices.DeleteFunc(slices.Clone(f.sources), func(asked *source) bool {
+		return asked.isBusy || len(asked.offered) == 0
+	})
+	getDelay := func(asked *source) time.Duration {
+		if asked.isSuspect {
+			return mesh.Never
+		}
+		return asked.RoundTrip
+	}
+	slices.SortStableFunc(idle, func(x, y *source) int { return cmp.Compare(getDelay(x), getDelay(y)) })
+	return idle
+}
+
+func (b *Blocks) requestManifest(block *trackedBlock, missing chain.Bitmap) {
+	if idle := block.listIdleSources(); len(idle) > 0 {
+		offered := missing.Without(missing.Without(idle[0].offered))
+		b.sendRequest(block, idle[0], true, b.selectParts(offered, idle[0].requestSize, nil))
+	}
+}
+
+// requestParts asks for the rarest parts first, which leaves the proposer only those that no other peer has.
+func (b *Blocks) requestParts(block *trackedBlock, missing chain.Bitmap, maxCount int) {
+	idle := block.listIdleSources()
+	if len(idle) == 0 || len(missing) == 0 || maxCount <= 0 {
+		return
+	}
+	offerCounts := make([]int, len(block.hashes))
+	for index := range missing.All() {
+		for _, asked := range block.sources {
+			if !asked.isSuspect && asked.offered.Has(index) {
+				offerCounts[index]++
+			}
+		}
+	}
+	virtual.Charge(virtual.TableLookup, missing.Count()*len(block.sources)/8)
+	for _, asked := range idle {
+		var offered chain.Bitmap
+		for index := range missing.All() {
+			if asked.offered.Has(index) && (!asked.isSuspect || offerCounts[index] == 0) {
+				offered.Set(index)
+			}
+		}
+		if selected := b.selectParts(offered, min(asked.requestSize, maxCount), offerCounts); len(selected) > 0 {
+			b.sendRequest(block, asked, false, selected)
+			missing, maxCount = missing.Without(selected), maxCount-selected.Count()
+		}
+	}
+}
+
+// selectParts returns up to count of candidates: those with the lowest offerCounts, if set, and otherwise at random.
+func (b *Blocks) selectParts(candidates chain.Bitmap, count int, offerCounts []int) (selected chain.Bitmap) {
+	indexes := slices.Collect(candidates.All())
+	b.mesh.Random.Shuffle(len(indexes), func(x, y int) { indexes[x], indexes[y] = indexes[y], indexes[x] })
+	if offerCounts != nil {
+		slices.SortStableFunc(indexes, func(x, y int) int { return offerCounts[x] - offerCounts[y] })
+	}
+	for _, index := range indexes[:min(count, len(indexes))] {
+		selected.Set(index)
+	}
+	return selected
+}
+
+// findFetch returns nil unless peer has been asked for a block that is still incomplete.
+func (b *Blocks) findFetch(peer *peerState, key blockKey) (*trackedBlock, *source) {
+	if block := b.findBlock(key); block != nil {
+		return block, block.findSource(peer)
+	}
+	return nil, nil
+}
+
+func (b *Blocks) handleOffer(from *peerState, key blockKey, isAnswer bool, offered chain.Bitmap) {
+	_, asked := b.findFetch(from, key)
+	if asked == nil {
+		return
+	}
+	if isAnswer && asked.isBusy {
+		switch {
+		case len(asked.offered) > 0 && (asked.owesManifest || len(asked.owedParts) > 0):
+			// The peer has not sent what it offered. It is not asked again before the next restart.
+			asked.isSuspect, asked.owesManifest, asked.owedParts = true, false, nil
+			b.advanceTimer.FireWithin(0)
+			return
+		case asked.requestedCount < asked.requestSize:
+		case b.mesh.Now()-asked.requestedAt <= 2*asked.RoundTrip+promptAnswerMargin:
+			asked.requestSize = min(2*asked.requestSize, maxRequestSize)
+		default:
+			asked.requestSize = max(asked.requestSize/2, minRequestSize)
+		}
+		asked.isBusy, asked.owesManifest, asked.owedParts = false, false, nil
+	}
+	if !asked.isBusy || len(asked.offered) > 0 {
+		asked.offered = offered
+	}
+	b.advanceTimer.FireWithin(0)
+}
+
+func (b *Blocks) handleManifest(from *peerState, key blockKey, encoded []byte) error {
+	block, asked := b.findFetch(from, key)
+	if asked == nil || !asked.isBusy {
+		return nil
+	}
+	if asked.owesManifest = false; block.manifest != nil {
+		return nil
+	}
+	manifest, err := parts.DecodeManifest(encoded)
+	switch {
+	case err != nil:
+		return err
+	case !parts.HasManifest(key.ID):
+		block.manifestSource = from
+	case manifest.Hash() != key.ID.PartsHash:
+		return newManifestError(key)
+	}
+	block.setManifest(manifest)
+	b.recordProgress(block)
+	b.advanceTimer.FireWithin(0)
+	return nil
+}
+
+func (b *Blocks) handlePart(from *peerState, key blockKey, index int, part []byte) error {
+	block, asked := b.findFetch(from, key)
+	if asked == nil {
+		return nil
+	}
+	asked.owedParts = removeIndex(asked.owedParts, index)
+	switch {
+	case block.manifest == nil || index >= len(block.hashes) || block.verified.Has(index):
+	case block.addPart(index, part):
+		block.receivedAt, from.isSuspect = b.mesh.Now(), false
+		b.recordProgress(block)
+		if block.isVerified() {
+			b.advanceTimer.FireWithin(0)
+		}
+	case block.manifestSource == nil || block.manifestSource == from:
+		return fmt.Errorf("part %d does not match the manifest of block %v of height %d", index, key.ID, key.Height)
+	default: // One of the two peers lies. The restart tries another manifest.
+		from.isSuspect = true
+	}
+	return nil
+}
