@@ -3,6 +3,7 @@ package execution_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -213,6 +214,31 @@ func TestBuildBlockWithinSizeLimitAndAfterLastBlockTime(t *testing.T) {
 
 	application.rejectProposals = true
 	require.ErrorContains(t, validateBlock(t, node, block), "rejected it in ProcessProposal")
+}
+
+func TestProposeWholeResponseThatIsWithinLimits(t *testing.T) {
+	network, _ := startNode(t)
+	var response [][]byte
+	// The application fills max_tx_bytes to the last byte, and needs its last transaction.
+	application := &scriptedApplication{prepareProposal: func(request *abci.RequestPrepareProposal) [][]byte {
+		freeBytes := int(request.MaxTxBytes)
+		for _, transaction := range request.Txs {
+			freeBytes -= len(transaction)
+		}
+		response = append(request.Txs, make([]byte, freeBytes))
+		return response
+	}}
+	node := network.StartNode(t, executiontest.Options{WrapApplication: application.wrap})
+	state := node.State()
+	for _, size := range []int{1, 97, 128, 16 << 10} {
+		pending := slices.Repeat([][]byte{make([]byte, size)}, 2*int(state.Params.MaxBlockBytes)/max(size, 100))
+		block, err := node.BuildBlock(t.Context(), execution.BuildRequest{
+			Height: 1, Now: time.Unix(1, 0), Proposer: state.Validators.At(0).Address, Transactions: pending,
+		})
+		require.NoError(t, err)
+		require.Equal(t, len(response), len(block.Transactions), "size %d", size)
+		require.NoError(t, validateBlock(t, node, block))
+	}
 }
 
 func TestReportAbsentValidatorsToApplication(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
@@ -23,8 +24,13 @@ const (
 const (
 	// maxHeaderSize bounds an encoded header apart from its application hash.
 	maxHeaderSize = 1024
-	// itemOverhead bounds the tag and length that precede a transaction, a claim or evidence.
+	// itemOverhead bounds the tag and length that precede a claim or evidence.
 	itemOverhead = 5
+	// A transaction's tag and length take shortOverhead at most, and one more byte for each longTransactionBytes.
+	shortOverhead        = 3
+	longTransactionBytes = 16 << 10
+	// The request leaves one in addedCountDivisor of a block's transactions for the application to add.
+	addedCountDivisor = 100
 )
 
 // BuildRequest is the proposer's input to a block.
@@ -40,7 +46,7 @@ type BuildRequest struct {
 }
 
 // BuildBlock returns a valid block. Claims take their space first, so that no load can delay them,
-// then evidence, then as many of the transactions that PrepareProposal returns as fit.
+// then evidence, then the transactions that PrepareProposal returns.
 func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain.Block, error) {
 	if err := e.waitUntilReady(ctx); err != nil {
 		return nil, err
@@ -62,16 +68,25 @@ func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain
 
 	blockTime := time.Unix(0, max(request.Now.UnixNano(), state.LastBlockID.Time+1)).UTC()
 	nextValidatorsHash := state.NextValidators.Hash()
+	// The limit holds whether or not the application counts each transaction's framing.
+	maxCount := state.Params.GetMaxTransactionCount()
+	maxBytes := max(0, freeBytes-shortOverhead*maxCount-freeBytes/longTransactionBytes)
+	offered := request.Transactions[:min(len(request.Transactions), maxCount-maxCount/addedCountDivisor)]
+	offered = takeFitting(offered, new(maxBytes), func(transaction []byte) int { return len(transaction) })
 	response, err := e.config.Application.PrepareProposal(ctx, &abci.RequestPrepareProposal{
-		MaxTxBytes: int64(freeBytes), Txs: slices.Clone(request.Transactions), Height: request.Height, Time: blockTime,
+		MaxTxBytes: int64(maxBytes), Txs: slices.Clone(offered), Height: request.Height, Time: blockTime,
 		LocalLastCommit: newExtendedCommitInfo(state, block.LastCommit), Misbehavior: newMisbehavior(block),
 		NextValidatorsHash: nextValidatorsHash[:], ProposerAddress: request.Proposer[:],
 	})
 	if err != nil {
 		return nil, fmt.Errorf("PrepareProposal at height %d: %w", request.Height, err)
 	}
-	transactions := response.Txs[:min(len(response.Txs), state.Params.GetMaxTransactionCount())]
-	block.Transactions = takeFitting(transactions, &freeBytes, func(transaction []byte) int { return len(transaction) })
+	block.Transactions = takeFitting(response.Txs[:min(len(response.Txs), maxCount)], &freeBytes, getTransactionSize)
+	if len(block.Transactions) < len(response.Txs) {
+		e.config.Logger.Warn("PrepareProposal exceeded a limit, so its last transactions are left out",
+			"height", request.Height, "max_tx_bytes", maxBytes, "max_count", maxCount, "returned", len(response.Txs),
+			"included", len(block.Transactions))
+	}
 	hashes := request.hashTransactions(block.Transactions)
 	virtual.Charge(virtual.MerkleLeaf, len(hashes))
 	block.Header = NewHeader(state, block, chain.ComputeDataHash(hashes), blockTime, request.Proposer[:])
@@ -94,9 +109,11 @@ func (r *BuildRequest) hashTransactions(transactions [][]byte) []chain.Hash {
 	return hashes
 }
 
-func getClaimSize(claim *chain.Claim) int { return claim.ToProto().SizeVT() }
+func getTransactionSize(transaction []byte) int { return 1 + protowire.SizeBytes(len(transaction)) }
 
-func getEvidenceSize(evidence *chain.Evidence) int { return len(evidence.Bytes()) }
+func getClaimSize(claim *chain.Claim) int { return claim.ToProto().SizeVT() + itemOverhead }
+
+func getEvidenceSize(evidence *chain.Evidence) int { return len(evidence.Bytes()) + itemOverhead }
 
 // limitEvidence returns the longest prefix of list within the parameter evidence.max_bytes.
 func limitEvidence(state *chain.State, list []*chain.Evidence) []*chain.Evidence {
@@ -106,7 +123,7 @@ func limitEvidence(state *chain.State, list []*chain.Evidence) []*chain.Evidence
 // takeFitting returns the longest prefix of items that fits in freeBytes, and subtracts its size.
 func takeFitting[Item any](items []Item, freeBytes *int, getSize func(Item) int) []Item {
 	for index, item := range items {
-		size := getSize(item) + itemOverhead
+		size := getSize(item)
 		if size > *freeBytes {
 			return items[:index]
 		}
