@@ -101,8 +101,8 @@ func TestFastPathsGiveTheSameState(t *testing.T) {
 		codes[maxBatchSize+9:][:3])
 
 	preverified := startChain(t, vfs.NewMem(), newTestGenesis())
-	preverified.PreverifyBlock(plain.last.Hash, make([][]byte, len(transactions)))
-	preverified.PreverifyBlock(plain.last.Hash, transactions)
+	preverified.PreverifyBlock(plain.last.Hash, make([][]byte, len(transactions)), nil)
+	preverified.PreverifyBlock(plain.last.Hash, transactions, nil)
 	require.Equal(t, codes, preverified.finalizeBlock(transactions...))
 	require.Equal(t, plain.appHash, preverified.appHash)
 
@@ -112,6 +112,27 @@ func TestFastPathsGiveTheSameState(t *testing.T) {
 	response, err := certified.FinalizeCertifiedBlock(t.Context(), plain.last, codes)
 	require.NoError(t, err)
 	require.Equal(t, plain.appHash, response.AppHash)
+}
+
+func TestVerifyOnlyTransactionsThatAreNotMarked(t *testing.T) {
+	plain := startChain(t, vfs.NewMem(), newTestGenesis())
+	var transactions [][]byte
+	var areVerified []bool
+	for index := range 40 {
+		unsigned := newTransfer(4, 1)
+		unsigned.Nonce, unsigned.Fee = uint64(index), 1
+		transactions = append(transactions, unsigned.Sign(testDomain, getKey(3)))
+		areVerified = append(areVerified, index%2 == 0)
+		if index%8 == 7 {
+			transactions[index][len(transactions[0])-32] ^= 1
+		}
+	}
+	codes := plain.finalizeBlock(transactions...)
+	require.Equal(t, []uint32{transaction.CodeBadSignature, transaction.CodeNotExecuted}, codes[31:33])
+	preverified := startChain(t, vfs.NewMem(), newTestGenesis())
+	preverified.PreverifyBlock(plain.last.Hash, transactions, areVerified)
+	require.Equal(t, codes, preverified.finalizeBlock(transactions...))
+	require.Equal(t, []uint32{transaction.CodeOK}, computeBlockCodes(testDomain, transactions[7:8], []bool{true}))
 }
 
 func TestRejectInvalidGenesis(t *testing.T) {

@@ -38,6 +38,9 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 	hashes, hashErr := decision.TransactionHashes, error(nil)
 	if hashes == nil {
 		hashes, hashErr = inspection.getTransactionHashes()
+		if hashErr == nil && decision.CertifiedCodes == nil {
+			e.preverifyBlock(block, hashes)
+		}
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -44,6 +44,9 @@ type Config struct {
 	OnCommit func(*Committed)
 	// LockMempool, if set, suspends CheckTx from before the application's Commit until OnCommit has returned.
 	LockMempool func() (unlock func())
+	// FindVerified, if set, marks the transactions that the application has already verified for the pool. It may
+	// return nil, and is called without the executor's lock.
+	FindVerified func(hashes []chain.Hash) []bool
 	// ReleaseBlocks, if set, may lower the height below which blocks are pruned.
 	ReleaseBlocks func(retainHeight int64) int64
 }
@@ -94,6 +97,9 @@ func Open(ctx context.Context, config Config) (*Executor, error) {
 	}
 	if config.LockMempool == nil {
 		config.LockMempool = func() func() { return func() {} }
+	}
+	if config.FindVerified == nil {
+		config.FindVerified = func([]chain.Hash) []bool { return nil }
 	}
 	executor := &Executor{config: config, pool: newPool(), ready: make(chan struct{})}
 	if application, supported := config.Application.(fastpath.Checkpointer); supported {

@@ -12,21 +12,28 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/parts"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 // PrepareBlock starts the application's signature checks for block, and returns at once.
 func (e *Executor) PrepareBlock(block *chain.Block) {
-	preverifier, supported := e.config.Application.(fastpath.Preverifier)
-	if !supported {
+	if _, supported := e.config.Application.(fastpath.Preverifier); !supported {
 		return
 	}
 	go func() {
 		// The application files its verdicts under the header hash. Without this check a proposer
 		// could have them computed for transactions other than those that are later committed.
-		if _, err := e.inspections.getInspection(block).getTransactionHashes(); err == nil {
-			preverifier.PreverifyBlock(block.Header.Hash(), block.Transactions)
+		if hashes, err := e.GetTransactionHashes(block); err == nil {
+			e.preverifyBlock(block, hashes)
 		}
 	}()
+}
+
+func (e *Executor) preverifyBlock(block *chain.Block, hashes []chain.Hash) {
+	if preverifier, supported := e.config.Application.(fastpath.Preverifier); supported {
+		virtual.Charge(virtual.TableLookup, len(hashes))
+		preverifier.PreverifyBlock(block.Header.Hash(), block.Transactions, e.config.FindVerified(hashes))
+	}
 }
 
 // ValidateBlock applies every validity rule but timeliness to a proposed block. verified, which may

@@ -56,8 +56,10 @@ type Preverifier interface {
 	// PreverifyBlock starts verifying transactions and returns at once.
 	// FinalizeBlock uses the verdicts if its request carries the same
 	// blockHash and transactions. The caller must not modify transactions
-	// afterwards. Repeated calls for one block are ignored.
-	PreverifyBlock(blockHash []byte, transactions [][]byte)
+	// afterwards. Repeated calls for one block are ignored. areVerified is nil,
+	// or marks the transactions whose encoding, chain and signature this
+	// application has already found valid.
+	PreverifyBlock(blockHash []byte, transactions [][]byte, areVerified []bool)
 }
 
 // CertifiedExecutor executes a block whose result codes are already known.
