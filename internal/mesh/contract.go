@@ -35,6 +35,7 @@ const (
 	ProtocolStatements
 	ProtocolRouting
 	ProtocolPool
+	ProtocolIdentities
 	protocolCount
 )
 

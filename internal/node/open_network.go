@@ -47,11 +47,10 @@ func (n *node) openMesh() {
 
 		BlockHooks: n.hooks.Blocks,
 
-		Statements: meshnet.StatementOptions{},
-
-		Routing: meshnet.RoutingOptions{},
+		Statements: n.newStatementOptions(),
 	})
 	n.network = n.mesh
+	n.connectSignerToMesh()
 }
 
 func (n *node) openGossip() {

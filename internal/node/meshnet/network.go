@@ -11,6 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/mesh/feed"
+	"github.com/haltsafe/haltsafe/internal/mesh/identity"
 	"github.com/haltsafe/haltsafe/internal/mesh/meshhost"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/recipe"
@@ -21,7 +22,6 @@ type Handler interface {
 	VoteHandler
 	BlockHandler
 	StatementHandler
-	RoutingHandler
 }
 
 // Options configures a Network.
@@ -36,8 +36,6 @@ type Options struct {
 	BlockHooks recipe.Hooks
 
 	Statements StatementOptions
-
-	Routing RoutingOptions
 }
 
 // Network is one node's part in the mesh. Its methods are safe for concurrent use, and never call the Handler on the
@@ -52,6 +50,8 @@ type Network struct {
 	host    *p2p.Host
 	loop    *meshhost.Loop
 	feeds   *feed.Feeds
+	// directory belongs to the loop.
+	directory *identity.Directory
 	// callbacks runs the calls of the Handler in order, so that the node's mutex cannot stall the loop.
 	callbacks callbackQueue
 	// listeners and state belong to the loop. state is nil before the first SetState.
@@ -75,6 +75,7 @@ func New(host *p2p.Host, options Options) *Network {
 	}
 	n.loop.Mesh.IsWithheld = options.IsWithheld
 	n.feeds = feed.New(n.loop.Mesh)
+	n.directory = identity.NewDirectory(n.loop.Mesh, options.State, chain.VerifyBatch)
 	n.votes = newVotes(n)
 	n.blocks = newBlocks(n)
 	n.statements = newStatements(n)
@@ -87,6 +88,7 @@ func New(host *p2p.Host, options Options) *Network {
 func (n *Network) Run(ctx context.Context) error {
 	var tasks errgroup.Group
 	tasks.Go(func() error { return n.callbacks.run(ctx) })
+	tasks.Go(func() error { return n.runReceivers(ctx) })
 	n.loop.Run(ctx)
 	return tasks.Wait()
 }
@@ -108,6 +110,7 @@ func (n *Network) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 			return
 		}
 		n.state = state
+		n.directory.SetState(state)
 		for _, listener := range n.listeners {
 			listener.setState(state, lastCommit)
 		}

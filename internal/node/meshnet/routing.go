@@ -1,25 +1,104 @@
 package meshnet
 
 import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/mesh/identity"
+	"github.com/haltsafe/haltsafe/internal/routing"
 )
 
-// RoutingHandler receives routing.
-type RoutingHandler interface {
+type router struct {
+	network   *Network
+	protocol  *routing.Router
+	receivers map[routing.Topic]func(routing.Message) error
+	// Routed messages have their own queues, so that they cannot delay votes. Nor can those of outsiders delay a halt
+	// proof, or those of other validators a veto.
+	ownMessages, memberMessages, outsiderMessages callbackQueue
 }
 
-// RoutingOptions configures the protocol for routing.
-type RoutingOptions struct{}
+func newRouting(network *Network) *router {
+	r := &router{
+		network: network, receivers: map[routing.Topic]func(routing.Message) error{},
+		ownMessages: newCallbackQueue(), memberMessages: newCallbackQueue(), outsiderMessages: newCallbackQueue(),
+	}
+	r.protocol = routing.New(network.loop.Mesh, network.feeds, network.directory, r.deliverMessage)
+	return r
+}
 
-type router struct{ network *Network }
+func (r *router) runReceivers(ctx context.Context) error {
+	var tasks errgroup.Group
+	for _, queue := range []*callbackQueue{&r.ownMessages, &r.memberMessages, &r.outsiderMessages} {
+		tasks.Go(func() error { return queue.run(ctx) })
+	}
+	return tasks.Wait()
+}
 
-func newRouting(network *Network) *router { return &router{network: network} }
+func (r *router) setState(*chain.State, *chain.VoteGroup) { r.protocol.ReadDirectory() }
+func (*router) setRound(int32)                            {}
+func (*router) setAppliedHeight(int64)                    {}
 
-func (*router) setState(*chain.State, *chain.VoteGroup) {}
-func (*router) setRound(int32)                          {}
-func (*router) setAppliedHeight(int64)                  {}
+func (r *router) deliverMessage(message routing.Message) {
+	queue, receive := &r.outsiderMessages, r.receivers[message.Topic]
+	if slices.Contains(message.Origins, message.To) {
+		queue = &r.ownMessages
+	} else if identity.IsMember(r.network.directory.State, message.From) {
+		queue = &r.memberMessages
+	}
+	if receive != nil {
+		queue.pushOptional(len(message.Payload), func() {
+			if err := receive(message); err != nil {
+				r.network.options.Logger.Debug("refused a routed payload", "topic", message.Topic, "reason", err)
+			}
+		})
+	}
+}
 
-func (*router) RegisterTopic(gossip.Topic, func(chain.Address, []byte) error) {}
-func (*router) SendToValidator(gossip.Topic, chain.Address, []byte)           {}
-func (*router) SendRecovery(chain.Address, []byte)                            {}
+// SetEndorsements replaces the keys for which this node signs statements, and sends and receives messages.
+func (r *router) SetEndorsements(endorsements []*chain.Endorsement) {
+	r.network.loop.Post(func() {
+		r.network.directory.SetEndorsements(endorsements)
+		r.protocol.ReadDirectory()
+	})
+}
+
+// RegisterReceiver installs the receiver of a topic, which must be safe for concurrent use. Forwarders do not inspect
+// payloads, so an error is logged and blames no peer. It must precede Run.
+func (r *router) RegisterReceiver(topic routing.Topic, receive func(routing.Message) error) {
+	if r.receivers[topic] != nil {
+		panic(fmt.Sprintf("topic %d is already registered", topic))
+	}
+	r.receivers[topic] = receive
+}
+
+// SendMessage takes over message, and passes it to routing.Router.Send. Delivery is best effort, so the caller repeats
+// as needed.
+func (r *router) SendMessage(message routing.Message) {
+	r.network.loop.Post(func() {
+		if err := r.protocol.Send(message); err != nil {
+			r.network.options.Logger.Error("cannot send a routed message", "topic", message.Topic, "error", err)
+		}
+	})
+}
+
+// RegisterTopic is RegisterReceiver for a receiver that needs only one key of the sender.
+func (r *router) RegisterTopic(topic gossip.Topic, receive func(origin chain.Address, payload []byte) error) {
+	r.RegisterReceiver(routing.Topic(topic), func(message routing.Message) error {
+		return receive(message.From, message.Payload)
+	})
+}
+
+// SendToValidator is SendMessage from the node's first key.
+func (r *router) SendToValidator(topic gossip.Topic, to chain.Address, payload []byte) {
+	r.SendMessage(routing.Message{Topic: routing.Topic(topic), To: to, Payload: payload})
+}
+
+// SendRecovery is SendToValidator for routing.RecoveryTopic.
+func (r *router) SendRecovery(to chain.Address, payload []byte) {
+	r.SendMessage(routing.Message{Topic: routing.RecoveryTopic, To: to, Payload: payload})
+}

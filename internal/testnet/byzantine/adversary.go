@@ -16,7 +16,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/recipe"
+	"github.com/haltsafe/haltsafe/internal/routing"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/statement"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/votefeed"
@@ -100,6 +102,10 @@ func (a *adversary) isWithheld(protocol mesh.ProtocolID, header []byte) bool {
 		isAffected = tree.IsRelayedData(header)
 	case mesh.ProtocolVotes:
 		isAffected = header[0] == votefeed.KindForwarded
+	case mesh.ProtocolStatements:
+		isAffected = header[0] == statement.KindForwardedStatements
+	case mesh.ProtocolRouting:
+		isAffected = routing.IsForwarded(header)
 	case mesh.ProtocolRecipes:
 		isAffected = recipe.IsData(header)
 	}

@@ -1,0 +1,134 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// A message costs one token, and one more for each bytesPerToken of its payload.
+	bytesPerToken = 32 << 10
+	maxBudgets    = 4 * chain.MaxValidators
+	// A validator's process that has been silent for processTimeout makes room for another.
+	processTimeout = 30 * time.Second
+)
+
+// class names a kind of traffic with budgets of its own.
+type class uint8
+
+const (
+	classDirected class = iota
+	classBroadcast
+	// classLiveBroadcast is a broadcast at a node that has just seen a quorum vote. No halt proof can complete then.
+	classLiveBroadcast
+	// classSibling is the flooded copy of a message to the origin's own validator, such as a veto.
+	classSibling
+)
+
+type limit struct {
+	rate  rate.Limit
+	burst int
+}
+
+// memberLimits apply to each node of a validator, and outsiderLimits to all other origins together.
+var (
+	memberLimits = [...]limit{
+		classDirected: {400, 4000}, classBroadcast: {10, 80}, classLiveBroadcast: {0.25, 8}, classSibling: {4, 64},
+	}
+	outsiderLimits = [...]limit{
+		classDirected: {20, 200}, classBroadcast: {2, 20}, classLiveBroadcast: {0.25, 8}, classSibling: {1, 16},
+	}
+)
+
+// budgetKey names a token bucket. One of an outsider has no validator, and node is the peer for classDirected.
+type budgetKey struct {
+	class     class
+	validator chain.Address
+	node      mesh.NodeID
+	// Anyone can replay a validator's messages, so old and reordered ones must not use the tokens of new ones.
+	mayBeReplayed bool
+}
+
+// process is one start of a validator's node.
+type process struct {
+	node                  mesh.NodeID
+	incarnation, sequence uint64
+	heardAt               time.Duration
+}
+
+// budgets limits each origin at every hop, so a flood displaces only the flooder's own messages.
+type budgets struct {
+	limiters  *simplelru.LRU[budgetKey, *rate.Limiter]
+	processes *simplelru.LRU[chain.Address, []process]
+}
+
+func newLRU[Key comparable, Value any](size int) *simplelru.LRU[Key, Value] {
+	cache, _ := simplelru.NewLRU[Key, Value](size, nil) // It fails only for a size below 1.
+	return cache
+}
+
+func computeCost(message *signedMessage) int { return 1 + len(message.getPayload())/bytesPerToken }
+
+func (p process) hasSent(message *signedMessage) bool {
+	return p.node == message.origin.Node && p.incarnation == message.Incarnation
+}
+
+// selectBudget returns the budget of a message that from has delivered.
+func (r *Router) selectBudget(class class, from *mesh.Peer, message *signedMessage) budgetKey {
+	state := r.directory.State
+	validator, isMember := message.origin.FindMember(state)
+	key := budgetKey{class: class, validator: validator}
+	if !isMember {
+		if class == classDirected {
+			key.node = from.ID
+		}
+		return key
+	}
+	processes, _ := r.processes.Peek(validator)
+	index := slices.IndexFunc(processes, func(known process) bool { return known.hasSent(message) })
+	key.mayBeReplayed = message.Height < state.Height-1 || index >= 0 && message.Sequence <= processes[index].sequence
+	// The nodes beyond maxNodesPerValidator share one budget, as do all on a live chain.
+	hasRoom := len(processes) < maxNodesPerValidator || r.mesh.Now()-processes[0].heardAt > processTimeout
+	if (index >= 0 || hasRoom) && class != classLiveBroadcast {
+		key.node = message.origin.Node
+	}
+	return key
+}
+
+func (r *Router) canAfford(key budgetKey, message *signedMessage) bool {
+	limiter, isUsed := r.limiters.Peek(key)
+	return !isUsed || limiter.TokensAt(r.mesh.GetClock()) >= float64(min(computeCost(message), limiter.Burst()))
+}
+
+// chargeBudget records an authenticated message.
+func (r *Router) chargeBudget(key budgetKey, message *signedMessage) {
+	limiter, isUsed := r.limiters.Get(key)
+	isMember := key.validator != chain.Address{}
+	if !isUsed {
+		limit := outsiderLimits[key.class]
+		if isMember {
+			limit = memberLimits[key.class]
+		}
+		limiter = rate.NewLimiter(limit.rate, limit.burst)
+		r.limiters.Add(key, limiter)
+	}
+	limiter.ReserveN(r.mesh.GetClock(), min(computeCost(message), limiter.Burst()))
+	if !isMember || key.mayBeReplayed {
+		return
+	}
+	processes, _ := r.processes.Get(key.validator)
+	processes = slices.DeleteFunc(processes, func(known process) bool { return known.hasSent(message) })
+	if len(processes) == maxNodesPerValidator && r.mesh.Now()-processes[0].heardAt > processTimeout {
+		processes = processes[1:]
+	}
+	if len(processes) < maxNodesPerValidator {
+		processes = append(processes, process{message.origin.Node, message.Incarnation, message.Sequence, r.mesh.Now()})
+	}
+	r.processes.Add(key.validator, processes)
+}

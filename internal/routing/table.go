@@ -1,0 +1,273 @@
+package routing
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// maxDistance is the number of hops from which a node counts as unreachable.
+	maxDistance = 16
+	// A node announces maxNodesPerValidator routes to each validator, and maxOutsiderRoutes to keys outside its sets.
+	maxNodesPerValidator = 8
+	maxOutsiderRoutes    = 2048
+	// maxPeerRoutes bounds the routes that are kept of one peer. Further ones are ignored.
+	maxPeerRoutes = 16384
+	// A change is announced within announcementGap for each peer, so that it mostly shares a packet.
+	announcementGap = 10 * time.Millisecond
+	// An announcement is a list of targets, each followed by its distance (1 byte).
+	announcedRouteBytes = 9
+	// reversePathLifetime is how long the path of a flood leads back to its origin.
+	reversePathLifetime = 6 * time.Second
+)
+
+// target is one node of one validator: the first 4 bytes of the address, and those of the node's ID.
+type target uint64
+
+func newTarget(validator chain.Address, node mesh.NodeID) target {
+	return target(getPrefix(validator))<<32 | target(binary.BigEndian.Uint32(node[:]))
+}
+
+func getPrefix(validator chain.Address) uint32 { return binary.BigEndian.Uint32(validator[:]) }
+func (t target) getPrefix() uint32             { return uint32(t >> 32) }
+
+// route is what is known of one target. Nothing proves a distance, so a lying peer can attract messages and drop them.
+// The reverse path is the defense: a node is on it only if it has delivered the target's flood first.
+type route struct {
+	// distances is indexed by mesh.Peer.Index, and is one more than the peer's own, or zero for none.
+	distances []byte
+	// announced is the distance that the peers have been told, or maxDistance.
+	announced                    byte
+	isOwn, isChanged, isOutsider bool
+	reversePeer                  *mesh.Peer
+	reverseExpiry                time.Duration
+}
+
+// table is a distance-vector table.
+type table struct {
+	mesh   *mesh.Mesh
+	routes map[target]*route
+	// targets lists the keys of routes by their validator's prefix.
+	targets    map[uint32][]target
+	ownTargets []target
+	// members has the prefixes of the current and next validators, whose sets have memberHashes.
+	members      map[uint32]bool
+	memberHashes [2]chain.Hash
+	// peerRouteCounts is indexed by mesh.Peer.Index.
+	peerRouteCounts        []int
+	announcedOutsiderCount int
+	changed                []target
+	announcementTimer      *mesh.Timer
+}
+
+func newTable(m *mesh.Mesh) *table {
+	t := &table{mesh: m, routes: map[target]*route{}, targets: map[uint32][]target{}}
+	t.announcementTimer = m.NewTimer(t.announceChanges)
+	return t
+}
+
+// changeRoute returns the route to a target, whose announcement is then reviewed.
+func (t *table) changeRoute(to target) *route {
+	changed := t.routes[to]
+	if changed == nil {
+		changed = &route{announced: maxDistance}
+		t.routes[to], t.targets[to.getPrefix()] = changed, append(t.targets[to.getPrefix()], to)
+	}
+	if !changed.isChanged {
+		changed.isChanged, t.changed = true, append(t.changed, to)
+		t.announcementTimer.FireWithin(2 * announcementGap)
+	}
+	return changed
+}
+
+func (t *table) listTargets() []target { return slices.Sorted(maps.Keys(t.routes)) }
+
+func (t *table) setState(state *chain.State) {
+	hashes := [2]chain.Hash{state.Validators.Hash(), state.NextValidators.Hash()}
+	if hashes == t.memberHashes {
+		return
+	}
+	t.members, t.memberHashes = map[uint32]bool{}, hashes
+	for _, validators := range []*chain.ValidatorSet{state.Validators, state.NextValidators} {
+		for index := range validators.Len() {
+			t.members[getPrefix(validators.At(index).Address)] = true
+		}
+	}
+	for _, known := range t.listTargets() {
+		t.changeRoute(known)
+	}
+}
+
+func (t *table) setOwnValidators(validators []chain.Address) {
+	for _, former := range t.ownTargets {
+		t.changeRoute(former).isOwn = false
+	}
+	t.ownTargets = nil
+	for _, validator := range validators {
+		t.ownTargets = append(t.ownTargets, newTarget(validator, t.mesh.Self.ID))
+		t.changeRoute(newTarget(validator, t.mesh.Self.ID)).isOwn = true
+	}
+}
+
+func (t *table) addPeer(peer *mesh.Peer) {
+	for len(t.peerRouteCounts) <= peer.Index {
+		t.peerRouteCounts = append(t.peerRouteCounts, 0)
+	}
+	var announcement []byte
+	for _, to := range t.listTargets() {
+		if distance := t.routes[to].announced; distance < maxDistance {
+			announcement = append(binary.BigEndian.AppendUint64(announcement, uint64(to)), distance)
+		}
+	}
+	t.sendAnnouncement(peer, 0, announcement)
+}
+
+func (t *table) removePeer(peer *mesh.Peer) {
+	for _, to := range t.listTargets() {
+		t.setDistance(peer, to, maxDistance)
+	}
+}
+
+func (t *table) sendAnnouncement(to *mesh.Peer, maxDelay time.Duration, announcement []byte) {
+	for part := range slices.Chunk(announcement, maxPeerRoutes*announcedRouteBytes) {
+		t.mesh.Send(to, mesh.ProtocolRouting, maxDelay, []byte{kindRoutes}, part)
+	}
+}
+
+func (t *table) handleAnnouncement(from *mesh.Peer, announcement []byte) error {
+	if len(announcement)%announcedRouteBytes != 0 {
+		return fmt.Errorf("routes have %d bytes, expected a multiple of %d", len(announcement), announcedRouteBytes)
+	}
+	for encoded := range slices.Chunk(announcement, announcedRouteBytes) {
+		t.setDistance(from, target(binary.BigEndian.Uint64(encoded)), encoded[8])
+	}
+	return nil
+}
+
+// setDistance records the distance from a peer to a target.
+func (t *table) setDistance(peer *mesh.Peer, to target, distance byte) {
+	wasKnown, isKnown := t.routes[to].getDistance(peer) != 0, distance < maxDistance-1
+	switch {
+	case isKnown && !wasKnown && t.peerRouteCounts[peer.Index] < maxPeerRoutes:
+		t.peerRouteCounts[peer.Index]++
+	case !isKnown && wasKnown:
+		t.peerRouteCounts[peer.Index]--
+	case !wasKnown:
+		return
+	}
+	changed := t.changeRoute(to)
+	changed.distances = append(changed.distances, make([]byte, max(0, peer.Index+1-len(changed.distances)))...)
+	if changed.distances[peer.Index] = 0; isKnown {
+		changed.distances[peer.Index] = distance + 1
+	}
+}
+
+// getDistance returns the distance through peer, or zero. r may be nil.
+func (r *route) getDistance(peer *mesh.Peer) byte {
+	if r == nil || peer.Index >= len(r.distances) {
+		return 0
+	}
+	return r.distances[peer.Index]
+}
+
+func (r *route) findDistance() byte {
+	if r.isOwn {
+		return 0
+	}
+	lowest := byte(maxDistance)
+	for _, distance := range r.distances {
+		if distance != 0 {
+			lowest = min(lowest, distance)
+		}
+	}
+	return lowest
+}
+
+func (t *table) announceChanges() {
+	var announcement []byte
+	for _, to := range t.changed {
+		changed := t.routes[to]
+		changed.isChanged = false
+		if changed.isOutsider {
+			t.announcedOutsiderCount--
+		}
+		distance, isMember := changed.findDistance(), t.members[to.getPrefix()]
+		isUnreachable := distance == maxDistance
+		if !changed.isOwn && (!isMember && t.announcedOutsiderCount >= maxOutsiderRoutes ||
+			changed.announced == maxDistance && len(t.listAnnounced(to.getPrefix())) >= maxNodesPerValidator) {
+			distance = maxDistance
+		}
+		if changed.isOutsider = !isMember && distance < maxDistance; changed.isOutsider {
+			t.announcedOutsiderCount++
+		}
+		if distance != changed.announced {
+			changed.announced = distance
+			announcement = append(binary.BigEndian.AppendUint64(announcement, uint64(to)), distance)
+		}
+		if isUnreachable {
+			t.deleteRoute(to)
+		}
+	}
+	t.changed = nil
+	for _, peer := range t.mesh.GetPeers() {
+		t.sendAnnouncement(peer, time.Duration(len(t.mesh.GetPeers()))*announcementGap, announcement)
+	}
+}
+
+func (t *table) deleteRoute(to target) {
+	prefix := to.getPrefix()
+	delete(t.routes, to)
+	t.targets[prefix] = slices.DeleteFunc(t.targets[prefix], func(other target) bool { return other == to })
+	if len(t.targets[prefix]) == 0 {
+		delete(t.targets, prefix)
+	}
+}
+
+// listAnnounced returns the known nodes of the validator with prefix.
+func (t *table) listAnnounced(prefix uint32) (announced []target) {
+	for _, to := range t.targets[prefix] {
+		if t.routes[to].announced < maxDistance {
+			announced = append(announced, to)
+		}
+	}
+	return announced
+}
+
+func (t *table) setReversePeer(to target, peer *mesh.Peer) {
+	if known := t.routes[to]; known != nil {
+		known.reversePeer, known.reverseExpiry = peer, t.mesh.Now()+reversePathLifetime
+	}
+}
+
+// findReversePeer returns the peer that delivered the target's last flood first, or nil.
+func (t *table) findReversePeer(to target) *mesh.Peer {
+	if known := t.routes[to]; known != nil && t.mesh.Now() < known.reverseExpiry && known.reversePeer.IsUsable() {
+		return known.reversePeer
+	}
+	return nil
+}
+
+// drawNextHop returns one of the nearest usable peers to a target other than excluded, or nil. It draws by power, so
+// that a repeated message is unlikely to meet a faulty node each time.
+func (t *table) drawNextHop(to target, excluded *mesh.Peer) (drawn *mesh.Peer) {
+	known, lowest, weightSum := t.routes[to], byte(maxDistance), int64(0)
+	for _, peer := range t.mesh.GetPeers() {
+		distance := known.getDistance(peer)
+		if distance == 0 || distance > lowest || peer == excluded || !peer.IsUsable() {
+			continue
+		}
+		if distance < lowest {
+			lowest, weightSum = distance, 0
+		}
+		if weightSum += 1 + peer.Power; t.mesh.Random.Int64N(weightSum) <= peer.Power {
+			drawn = peer
+		}
+	}
+	return drawn
+}

@@ -1,0 +1,57 @@
+package statement
+
+import (
+	"maps"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// A recorded commit is two block intervals old when the next one replaces it. If that one is late, statements arrive
+// within reachabilityMargin.
+const reachabilityMargin = 1500 * time.Millisecond
+
+// Reachability judges validators by their signatures. Its verdicts steer timeouts and reports, and no safety property
+// depends on them. Its times are of Options.ReadClock.
+type Reachability struct {
+	// lastSeenTimes holds, per validator, the latest time at which it is known to have been able to vote.
+	lastSeenTimes map[chain.Address]time.Duration
+	// waveAge is the age of the last round's nonce on its arrival.
+	waveAge time.Duration
+}
+
+func (r *Reachability) observeValidator(validator chain.Address, seenAt time.Duration) {
+	r.lastSeenTimes[validator] = max(r.lastSeenTimes[validator], seenAt)
+}
+
+// ObserveCommit records that the signers of commit, who are members of validators, could vote at seenAt.
+func (r *Reachability) ObserveCommit(validators *chain.ValidatorSet, commit *chain.VoteGroup, seenAt time.Duration) {
+	for index := range commit.Signers.All() {
+		r.observeValidator(validators.At(index).Address, seenAt)
+	}
+}
+
+// ListReachable returns the current validators that have signed a recent commit or statement.
+func (p *Protocol) ListReachable() chain.Bitmap {
+	now, state, tracker := p.options.ReadClock(), p.directory.State, &p.Reachability
+	for _, validator := range p.directory.Own.Validators {
+		if (*p.own.Load())[validator].CanVote {
+			tracker.observeValidator(validator, now)
+		}
+	}
+	// Over slow links a statement is old on arrival, and must last until the next one.
+	timeout := 2*state.Params.BlockInterval() + reachabilityMargin + 4*p.options.GetOverloadDelay()
+	if p.isInDemand {
+		timeout += 2 * min(tracker.waveAge, maxTurnTimeout)
+	}
+	maps.DeleteFunc(tracker.lastSeenTimes, func(_ chain.Address, seenAt time.Duration) bool {
+		return seenAt < now-timeout
+	})
+	reachable := make(chain.Bitmap, (state.Validators.Len()+7)/8)
+	for validator := range tracker.lastSeenTimes {
+		if index, isMember := state.Validators.IndexOf(validator); isMember {
+			reachable.Set(index)
+		}
+	}
+	return reachable
+}

@@ -1,0 +1,124 @@
+package statement
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/mesh/identity"
+	"github.com/haltsafe/haltsafe/internal/node/core"
+)
+
+const (
+	// maxRoots bounds the waves that one statement answers.
+	maxRoots = 4
+	// A list of statements that exceeds maxListBytes continues in another message.
+	maxListBytes = 64 << 10
+)
+
+var errMalformed = errors.New("statement is malformed")
+
+// signedStatement is one node's answer for all its keys.
+type signedStatement struct {
+	signer *identity.Identity
+	// encoded is the signature followed by the body.
+	encoded []byte
+	roots   []chain.Hash
+}
+
+// encodeBody writes the number of roots (1 byte), the roots, the height as a uvarint, and for each key a uvarint of
+// twice the successor of its bound, plus 1 if it can vote.
+func encodeBody(roots []chain.Hash, statements []core.Statement) []byte {
+	body, height := []byte{byte(len(roots))}, int64(0)
+	for _, root := range roots {
+		body = append(body, root[:]...)
+	}
+	for _, statement := range statements {
+		height = max(height, statement.Height)
+	}
+	body = binary.AppendUvarint(body, uint64(height))
+	for _, statement := range statements {
+		value := uint64(statement.PrecommitBound+1) << 1
+		if statement.CanVote {
+			value |= 1
+		}
+		body = binary.AppendUvarint(body, value)
+	}
+	return body
+}
+
+func (s *signedStatement) getBody() []byte { return s.encoded[signatureBytes:] }
+
+func decodeRoots(body []byte) (roots []chain.Hash, err error) {
+	if len(body) == 0 || body[0] == 0 || body[0] > maxRoots || len(body) <= 1+int(body[0])*sha256.Size {
+		return nil, errMalformed
+	}
+	for root := range slices.Chunk(body[1:1+int(body[0])*sha256.Size], sha256.Size) {
+		roots = append(roots, chain.Hash(root))
+	}
+	return roots, nil
+}
+
+// decodeKeys returns a statement for each of the signer's keys, without SignedAfter.
+func (s *signedStatement) decodeKeys() (statements []core.Statement, err error) {
+	remainder, values := s.getBody()[1+len(s.roots)*sha256.Size:], []uint64(nil)
+	for len(remainder) > 0 && len(values) <= len(s.signer.Validators) {
+		value, size := binary.Uvarint(remainder)
+		if size <= 0 {
+			return nil, errMalformed
+		}
+		remainder, values = remainder[size:], append(values, value)
+	}
+	if len(remainder) > 0 || len(values) != 1+len(s.signer.Validators) || len(values) == 1 || int64(values[0]) < 0 {
+		return nil, fmt.Errorf("%w for a node of %d keys", errMalformed, len(s.signer.Validators))
+	}
+	for index, validator := range s.signer.Validators {
+		statements = append(statements, core.Statement{
+			Validator: validator, Height: int64(values[0]),
+			PrecommitBound: int64(values[1+index]>>1) - 1, CanVote: values[1+index]&1 == 1,
+		})
+	}
+	return statements, nil
+}
+
+func (p *Protocol) getStatementSignBytes(signer *identity.Identity, body []byte) []byte {
+	return slices.Concat(chain.NewSigningDomain("statement/2", p.mesh.Self.ChainID), signer.HashValidators(), body)
+}
+
+// sendStatements follows the waves that they answer, which were queued for every peer when they arrived.
+func (p *Protocol) sendStatements(to *mesh.Peer, kind byte, maxDelay time.Duration, statements []*signedStatement) {
+	var items []byte
+	for index, statement := range statements {
+		if !canSend(to) {
+			return
+		}
+		items = p.appendItem(items, to, statement.signer, statement.encoded)
+		if index+1 == len(statements) || len(items) > maxListBytes || !p.directory.HasRoom(to, statements[index+1].signer) {
+			p.mesh.SendUrgent(to, mesh.ProtocolStatements, maxDelay, []byte{kind}, items)
+			items = items[:0]
+		}
+	}
+}
+
+// forgeStatements sends each node's last statement to all peers, as if it answered root.
+func (p *Protocol) forgeStatements(root chain.Hash) {
+	var forged []*signedStatement
+	isForged := map[mesh.NodeID]bool{}
+	for _, earlier := range slices.Backward(p.waves) {
+		for _, statement := range earlier.statements {
+			if !isForged[statement.signer.Node] {
+				isForged[statement.signer.Node] = true
+				forged = append(forged, &signedStatement{signer: statement.signer, encoded: slices.Clone(statement.encoded)})
+				copy(forged[len(forged)-1].getBody()[1:], root[:])
+			}
+		}
+	}
+	for _, to := range p.mesh.GetPeers() {
+		p.sendStatements(to, KindForwardedStatements, 0, forged)
+	}
+}
