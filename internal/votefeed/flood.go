@@ -11,10 +11,12 @@ import (
 
 const (
 	// flushInterval spaces the batches of votes that meet no threshold. Each costs a packet per subscriber.
-	flushInterval = 20 * time.Millisecond
-	// lateFlushInterval replaces it for the precommits that only the next block needs.
-	lateFlushInterval = 40 * time.Millisecond
-	// maxBroadcastVotes bounds the own votes that go to all peers. More are a certificate, which many nodes publish.
+	flushInterval = 30 * time.Millisecond
+	// An own precommit for a block goes to all peers, since the next block should record it whatever its power. Other
+	// votes go to minRecipientCount peers, and to one more for each recipientsPerTotalPower-th of the power.
+	minRecipientCount       = 8
+	recipientsPerTotalPower = 1000
+	// maxBroadcastVotes bounds the own votes that go beyond the subscribers. More are a certificate of many nodes.
 	maxBroadcastVotes = 256
 	// maxArrivals bounds the groups whose senders are remembered. The others may get their votes back.
 	maxArrivals = 1024
@@ -39,13 +41,31 @@ func (v *Votes) PublishVotes(group *chain.VoteGroup) {
 	}
 	isNeeded, unverified := state.NeedsVotes(group), group.Select(state.SelectUnverified(group))
 	if state.AddOwnVotes(group, votestore.DeliveryForwarded) && isNeeded {
-		recipients := v.mesh.GetPeers()
-		if unverified.Len() > maxBroadcastVotes {
-			recipients = v.feeds.GetSubscribers()
-		}
+		recipients := slices.Concat(v.feeds.GetSubscribers(), v.drawFurtherRecipients(state, unverified))
 		v.sendVotes(KindOwn, []*chain.VoteGroup{unverified}, recipients...)
 	}
 	v.verifyVotes(state)
+}
+
+// drawFurtherRecipients returns the peers that get own votes although they are no subscribers. They save the flood a
+// hop or two, and no subscriber can keep a vote from them.
+func (v *Votes) drawFurtherRecipients(state *heightState, group *chain.VoteGroup) []*mesh.Peer {
+	if group.Len() > maxBroadcastVotes {
+		return nil
+	}
+	subscribers := v.feeds.GetSubscribers()
+	others := slices.DeleteFunc(slices.Clone(v.mesh.GetPeers()), func(peer *mesh.Peer) bool {
+		return !peer.IsUsable() || slices.Contains(subscribers, peer)
+	})
+	if group.Step == chain.StepPrecommit && !group.Block.IsNil() {
+		return others
+	}
+	v.mesh.Random.Shuffle(len(others), func(first, second int) {
+		others[first], others[second] = others[second], others[first]
+	})
+	share := float64(state.Validators.SumPower(group.Signers)) / float64(state.Validators.TotalPower())
+	count := minRecipientCount + int(share*recipientsPerTotalPower) - len(subscribers)
+	return others[:min(len(others), max(count, 0))]
 }
 
 func (t topic) HandleMessage(from *mesh.Peer, message []byte) error {
@@ -82,7 +102,7 @@ func (v *Votes) storeVotes(from *mesh.Peer, kind byte, state *heightState, group
 		return !state.NeedsVotes(group)
 	})
 	if len(needed) > 0 {
-		v.scheduleFlush(state)
+		v.scheduleFlush()
 	}
 	if v.flushTimer.IsSet() && len(v.arrivals) < maxArrivals {
 		for _, group := range groups {
@@ -94,7 +114,7 @@ func (v *Votes) storeVotes(from *mesh.Peer, kind byte, state *heightState, group
 	}
 	state.AddPendingVotes(from.ID, groups, votestore.DeliveryForwarded)
 	if from.IsGuarded && kind == KindOwn && len(needed) > 0 {
-		v.broadcastGuardedVotes(from, state, needed)
+		v.broadcastGuardedVotes(state, needed)
 	}
 	v.verifyVotes(state)
 	return nil
@@ -121,26 +141,17 @@ func (v *Votes) storeSuspectVotes(from *mesh.Peer, state *heightState, suspects 
 }
 
 // broadcastGuardedVotes lets a sentry publish the votes of its validators like its own.
-func (v *Votes) broadcastGuardedVotes(from *mesh.Peer, state *heightState, groups []*chain.VoteGroup) {
+func (v *Votes) broadcastGuardedVotes(state *heightState, groups []*chain.VoteGroup) {
 	state.RequireSpreadingVotes()
 	v.verifyVotes(state)
-	for index, group := range groups {
-		groups[index] = state.SelectVerified(group)
+	for _, group := range groups {
+		verified := []*chain.VoteGroup{state.SelectVerified(group)}
+		v.sendVotes(KindForwarded, verified, v.drawFurtherRecipients(state, group)...)
 	}
-	recipients := slices.DeleteFunc(slices.Clone(v.mesh.GetPeers()), func(peer *mesh.Peer) bool {
-		return peer == from || slices.Contains(v.feeds.GetSubscribers(), peer)
-	})
-	v.sendVotes(KindForwarded, groups, recipients...)
 	v.flushTimer.Reset(0)
 }
 
-func (v *Votes) scheduleFlush(state *heightState) {
-	interval := flushInterval
-	if state.IsDecided() {
-		interval = lateFlushInterval
-	}
-	v.flushTimer.FireWithin(v.flushedAt + interval - v.mesh.Now())
-}
+func (v *Votes) scheduleFlush() { v.flushTimer.FireWithin(v.flushedAt + flushInterval - v.mesh.Now()) }
 
 // verifyVotes verifies the pending votes that are required or would meet a threshold, and acts on the results.
 func (v *Votes) verifyVotes(state *heightState) {
@@ -170,7 +181,7 @@ func (v *Votes) applyUpdates(state *heightState) {
 	}
 	for _, group := range updates.Votes {
 		v.unforwarded = mergeGroup(v.unforwarded, group)
-		v.scheduleFlush(state)
+		v.scheduleFlush()
 	}
 	if len(updates.Bundles) > 0 && len(v.unforwarded) > 0 {
 		v.flushTimer.Reset(0) // These votes meet the same threshold at the subscribers.

@@ -1,6 +1,6 @@
 // Package votefeed floods votes over the feeds of a mesh. It is a pure state machine.
 //
-// A node sends its own votes to all peers. It verifies those of others in batches, and sends them to its subscribers.
+// A node sends its own votes to eight peers or more. It verifies others in batches, and sends them to its subscribers.
 // Prevotes stop at a quorum, and precommits reach every node, also after the decision, since any node may propose
 // next. Each status lists the node's votes, so that package feed repairs whatever the flood has missed.
 //

@@ -26,13 +26,14 @@ type Topic interface {
 	SendMissing(to *mesh.Peer, inventory []byte) error
 }
 
-// A message is its kind (1 byte) and a body. A status is 1 if the sender would accept the peer's subscription, or 0.
+// A message is its kind (1 byte) and a body. A status is a slotOffer.
 const (
 	// kindRequest asks for the missing items of one topic. Its body is a mesh.ProtocolID and an inventory.
 	kindRequest byte = iota
 	kindSubscribe
+	kindSubscribeInReserve
 	kindUnsubscribe
-	// kindRefuse answers kindSubscribe, or ends the subscription later.
+	// kindRefuse answers a subscription, or ends it later.
 	kindRefuse
 )
 
@@ -48,8 +49,8 @@ type Feeds struct {
 }
 
 type peerState struct {
-	// hasSlot is from the peer's last status.
-	hasSlot bool
+	// offer is from the peer's last status.
+	offer slotOffer
 	// score counts the items that the peer delivered first, and decays.
 	score float64
 	// gaps and answerableAt are indexed like Feeds.topics.
@@ -122,11 +123,13 @@ func (p protocol) HandleMessage(from *mesh.Peer, message []byte) error {
 	case len(message) != 1:
 		return fmt.Errorf("feed message has %d bytes, expected 1", len(message))
 	case message[0] == kindSubscribe:
-		p.addSubscriber(from)
+		p.addSubscriber(from, SlotCount)
+	case message[0] == kindSubscribeInReserve:
+		p.addSubscriber(from, MaxSubscribers)
 	case message[0] == kindUnsubscribe:
 		p.subscribers = removePeer(p.subscribers, from)
 	case message[0] == kindRefuse:
-		p.peers[from.Index].hasSlot = false
+		p.peers[from.Index].offer = offerNone
 		p.removeSource(from)
 		p.fillSources()
 	default:
@@ -136,17 +139,14 @@ func (p protocol) HandleMessage(from *mesh.Peer, message []byte) error {
 }
 
 func (p protocol) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
-	if _, hasSlot := p.findSlot(to); hasSlot {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
+	return append(buffer, byte(p.computeOffer(to)))
 }
 
 func (p protocol) HandleStatus(from *mesh.Peer, section []byte) error {
-	if len(section) != 1 || section[0] > 1 {
-		return errors.New("feed status is not a single 0 or 1")
+	if len(section) != 1 || slotOffer(section[0]) > offerRegular {
+		return errors.New("feed status is not a single slot offer")
 	}
-	p.peers[from.Index].hasSlot = section[0] == 1
+	p.peers[from.Index].offer = slotOffer(section[0])
 	p.fillSources()
 	return nil
 }

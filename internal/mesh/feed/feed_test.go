@@ -118,8 +118,8 @@ func TestFeedsDeliverWithoutRepairAndWithinBounds(t *testing.T) {
 	total := 0
 	for _, f := range c.flooders {
 		count := len(f.feeds.GetSubscribers())
-		if total += count; count > feed.MaxSubscribers {
-			t.Errorf("%v has %d subscribers, limit is %d", f, count, feed.MaxSubscribers)
+		if total += count; count > feed.SlotCount {
+			t.Errorf("%v has %d subscribers, limit is %d", f, count, feed.SlotCount)
 		}
 	}
 	if expected := feed.SourceCount * len(c.flooders); total != expected {
@@ -157,6 +157,10 @@ func TestItemCrossesHubWithoutSlots(t *testing.T) {
 		t.Error("a sentry without a free slot does not serve its validator")
 	}
 	c.floodItem(t, c.flooders[1])
+	c.Run(roundTrip)
+	if count := len(c.flooders[0].feeds.GetSubscribers()); count != feed.MaxSubscribers+1 {
+		t.Errorf("the hub has %d subscribers after a repair, expected its validator and %d", count, feed.MaxSubscribers)
+	}
 }
 
 func TestFalseInventoriesDoNotStarveRepair(t *testing.T) {

@@ -11,8 +11,10 @@ import (
 const (
 	// SourceCount is the number of feeds of a node.
 	SourceCount = 3
-	// MaxSubscribers bounds the subscribers, apart from the nodes whose sentry this one is.
-	MaxSubscribers = 6
+	// SlotCount bounds the subscribers, apart from the nodes whose sentry this one is. MaxSubscribers replaces it for a
+	// node whose feeds are less useful than repair, since withholding or undialable nodes offer no slots of their own.
+	SlotCount      = 6
+	MaxSubscribers = 12
 	// nearRoundTrip separates near peers from distant ones.
 	nearRoundTrip = 30 * time.Millisecond
 	// replacementInterval spaces the replacements of feeds that are still usable.
@@ -21,8 +23,18 @@ const (
 	scoreHalfLife = 2 * time.Second
 )
 
-// findSlot reports whether peer can subscribe, and which subscriber it would displace.
-func (f *Feeds) findSlot(peer *mesh.Peer) (displaced *mesh.Peer, hasSlot bool) {
+// slotOffer says whether a node would accept a subscription.
+type slotOffer byte
+
+const (
+	offerNone slotOffer = iota
+	// offerReserve is for a node whose feeds are less useful than repair.
+	offerReserve
+	offerRegular
+)
+
+// findSlot reports whether peer can be among limit subscribers, and which one it would displace.
+func (f *Feeds) findSlot(peer *mesh.Peer, limit int) (displaced *mesh.Peer, hasSlot bool) {
 	if peer.IsGuarded || slices.Contains(f.subscribers, peer) {
 		return nil, true
 	}
@@ -40,14 +52,24 @@ func (f *Feeds) findSlot(peer *mesh.Peer) (displaced *mesh.Peer, hasSlot bool) {
 			}
 		}
 	}
-	if count < MaxSubscribers {
+	if count < limit {
 		return nil, true
 	}
 	return displaced, getRank(displaced) < peer.Power
 }
 
-func (f *Feeds) addSubscriber(peer *mesh.Peer) {
-	displaced, hasSlot := f.findSlot(peer)
+func (f *Feeds) computeOffer(peer *mesh.Peer) slotOffer {
+	if _, hasSlot := f.findSlot(peer, SlotCount); hasSlot {
+		return offerRegular
+	}
+	if _, hasSlot := f.findSlot(peer, MaxSubscribers); hasSlot {
+		return offerReserve
+	}
+	return offerNone
+}
+
+func (f *Feeds) addSubscriber(peer *mesh.Peer, limit int) {
+	displaced, hasSlot := f.findSlot(peer, limit)
 	if !hasSlot {
 		f.sendControl(peer, kindRefuse)
 		return
@@ -59,9 +81,9 @@ func (f *Feeds) addSubscriber(peer *mesh.Peer) {
 	f.subscribers = append(removePeer(f.subscribers, peer), peer)
 }
 
-func (f *Feeds) isCandidate(peer *mesh.Peer) bool {
+func (f *Feeds) isCandidate(peer *mesh.Peer, minOffer slotOffer) bool {
 	state := f.peers[peer.Index]
-	return state != nil && state.hasSlot && peer.IsUsable() && !slices.Contains(f.sources, peer)
+	return state != nil && state.offer >= minOffer && peer.IsUsable() && !slices.Contains(f.sources, peer)
 }
 
 // fillSources replaces silent and missing feeds, with near peers except for one.
@@ -87,7 +109,7 @@ func (f *Feeds) drawCandidate() (selected *mesh.Peer) {
 	isDistant := func(peer *mesh.Peer) bool { return peer.IsUsable() && peer.RoundTrip > nearRoundTrip }
 	prefersDistant, bestScore := !slices.ContainsFunc(f.sources, isDistant), -1.0
 	for _, peer := range f.mesh.GetPeers() {
-		if !f.isCandidate(peer) {
+		if !f.isCandidate(peer, offerRegular) {
 			continue
 		}
 		score := f.mesh.Random.Float64()
@@ -103,7 +125,13 @@ func (f *Feeds) drawCandidate() (selected *mesh.Peer) {
 
 // replaceSource makes a peer that has repaired a gap a feed, in place of the least useful one.
 func (f *Feeds) replaceSource(peer *mesh.Peer) {
-	if !f.isCandidate(peer) || f.mesh.Now() < f.replacedAt+replacementInterval {
+	minOffer := offerReserve
+	if slices.ContainsFunc(f.sources, func(source *mesh.Peer) bool {
+		return f.peers[source.Index].score >= f.peers[peer.Index].score
+	}) {
+		minOffer = offerRegular
+	}
+	if !f.isCandidate(peer, minOffer) || f.mesh.Now() < f.replacedAt+replacementInterval {
 		return
 	}
 	if f.replacedAt = f.mesh.Now(); len(f.sources) == SourceCount {
@@ -116,7 +144,11 @@ func (f *Feeds) replaceSource(peer *mesh.Peer) {
 
 func (f *Feeds) addSource(peer *mesh.Peer) {
 	f.sources = append(f.sources, peer)
-	f.sendControl(peer, kindSubscribe)
+	if f.peers[peer.Index].offer == offerRegular {
+		f.sendControl(peer, kindSubscribe)
+	} else {
+		f.sendControl(peer, kindSubscribeInReserve)
+	}
 	for _, topic := range f.topics {
 		f.sendRequest(peer, topic)
 	}
