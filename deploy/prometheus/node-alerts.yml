@@ -33,13 +33,12 @@ groups:
           summary: Nodes have dropped about {{ $value | humanize }} accepted transactions in five minutes.
       - alert: KeyNearJail
         expr: >
-          count(max by (address) (haltsafe_node_key_info and on (instance)
-          (haltsafe_node_key_downtime_ratio > 0.5 unless haltsafe_node_key_jailed == 1)))
+          count(max by (address) (haltsafe_node_key_downtime_ratio > 0.5 unless haltsafe_node_key_jailed == 1))
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} keys have missed over half of the blocks that would jail them."
       - record: jailed:haltsafe_node_keys
-        expr: count(max by (address) (haltsafe_node_key_info and on (instance) haltsafe_node_key_jailed == 1))
+        expr: count(max by (address) (haltsafe_node_key_jailed == 1))
       - alert: KeyJailed
         expr: jailed:haltsafe_node_keys
         labels: {severity: critical}

@@ -86,7 +86,7 @@ groups:
         expr: >
           count by (cluster) (key:haltsafe_signer_can_sign
           and on (cluster, key) (haltsafe_signer_key_mark_height > 0
-          unless on (address) (haltsafe_node_key_info and on (instance) haltsafe_node_key_jailed == 1))
+          unless on (address) (haltsafe_node_key_jailed == 1))
           unless key:haltsafe_signer_sees_no_block
           unless on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0)
         for: 1m

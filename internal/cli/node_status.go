@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -111,7 +112,23 @@ func formatNodeStatus(status *rpcclient.Status) string {
 		fmt.Fprintf(&text, "signer replica %s/%s: %s\n", replica.Cluster, replica.Name,
 			rpcclient.DescribeReplicaState(replica.State))
 	}
-	return text.String()
+	return text.String() + formatNodeKeys(status.Signer.Keys)
+}
+
+// formatNodeKeys adds nothing for a single key, whose state is that of the replicas.
+func formatNodeKeys(keys []rpcclient.SignerKey) (text string) {
+	if len(keys) < 2 {
+		return ""
+	}
+	unready := slices.DeleteFunc(slices.Clone(keys), func(key rpcclient.SignerKey) bool { return key.Problem == "" })
+	text = fmt.Sprintf("this node serves %d keys; the signer is ready for %d\n", len(keys), len(keys)-len(unready))
+	for index, key := range unready {
+		if index == maxListedMissing {
+			return text + fmt.Sprintf("not ready: %d more, listed by --json\n", len(unready)-index)
+		}
+		text += fmt.Sprintf("not ready: %s %q: %s\n", key.Validator.Address, key.Validator.Name, key.Problem)
+	}
+	return text
 }
 
 func formatValidators(label string, validators []rpcclient.Validator) (text string) {

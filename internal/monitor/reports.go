@@ -4,7 +4,7 @@ package monitor
 
 import (
 	"cmp"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,7 +19,7 @@ const (
 	pollInterval = 2 * time.Second
 	// A node is down once a request has had no answer for answerTimeout.
 	answerTimeout  = 1500 * time.Millisecond
-	maxReportBytes = 32 << 10
+	maxReportBytes = 256 << 10
 	// Nodes beyond maxNodesPerKey displace the one that has been silent the longest.
 	maxNodesPerKey = 4
 )
@@ -27,12 +27,14 @@ const (
 // Config connects a Collector to its node.
 type Config struct {
 	// Send delivers payload to every node of a validator, this one included.
-	Send        func(to chain.Address, payload []byte)
-	BuildReport func() rpcclient.NodeReport
+	Send func(to chain.Address, payload []byte)
+	// ListKeys returns the node's own keys, and BuildReports a report for each.
+	ListKeys     func() []chain.Address
+	BuildReports func() map[chain.Address]rpcclient.NodeReport
 }
 
-// Collector requests reports and answers requests. A request is an empty payload, and a report is JSON,
-// so that versions may add members. It is safe for concurrent use.
+// Collector requests reports and answers requests. A request is an empty payload, and its answer covers all keys of
+// a node, in JSON so that versions may add members. It is safe for concurrent use.
 type Collector struct {
 	config Config
 
@@ -40,6 +42,7 @@ type Collector struct {
 	// nodes has an entry for each polled key, with its nodes, longest silent first.
 	nodes                      map[chain.Address][]receivedReport
 	pollTime, previousPollTime time.Time
+	pollCount                  int
 }
 
 type receivedReport struct {
@@ -52,63 +55,93 @@ func NewCollector(config Config) *Collector {
 	return &Collector{config: config, nodes: map[chain.Address][]receivedReport{}}
 }
 
-// HandleMessage processes a payload from a node of the authenticated validator origin.
-func (c *Collector) HandleMessage(origin chain.Address, payload []byte) error {
+// HandleMessage processes a payload from a node of the authenticated validator origin. origins are all the
+// validators of that node.
+func (c *Collector) HandleMessage(origin chain.Address, origins []chain.Address, payload []byte) error {
 	if origin == (chain.Address{}) || len(payload) > maxReportBytes {
 		return fmt.Errorf("message of validator %v has %d bytes, expected a validator and at most %d",
 			origin, len(payload), maxReportBytes)
 	}
 	if len(payload) == 0 {
-		encoded, err := json.Marshal(c.config.BuildReport())
+		reports := c.config.BuildReports()
+		if len(reports) == 0 {
+			return errors.New("a node without a key has no report")
+		}
+		encoded, err := encodeReports(reports)
 		if err == nil {
 			c.config.Send(origin, encoded)
 		}
 		return err
 	}
-	received := receivedReport{arrivalTime: time.Now()}
-	if err := json.Unmarshal(payload, &received.NodeReport); err != nil {
-		return err
-	}
+	reports, err := decodeReports(origins, payload)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if known, isPolled := c.nodes[origin]; isPolled {
+	for key, report := range reports {
+		c.addReport(key, receivedReport{NodeReport: report, arrivalTime: time.Now()})
+	}
+	return err
+}
+
+func (c *Collector) addReport(key chain.Address, received receivedReport) {
+	if known, isPolled := c.nodes[key]; isPolled {
 		// A replacement with a new ID also supersedes a silent node of its role.
 		known = slices.DeleteFunc(known, func(other receivedReport) bool {
 			return other.ID == received.ID ||
 				other.IsStandby == received.IsStandby && other.arrivalTime.Before(c.previousPollTime)
 		})
-		c.nodes[origin] = append(known[max(0, len(known)+1-maxNodesPerKey):], received)
+		c.nodes[key] = append(known[max(0, len(known)+1-maxNodesPerKey):], received)
 	}
-	return nil
 }
 
 // RequestReports polls the nodes of keys, unless it did so lately. It returns how long the caller must
 // wait until ListNodes is current, which is zero for a client that keeps polling.
 func (c *Collector) RequestReports(keys []chain.Address) time.Duration {
+	var recipients []chain.Address
+	ownKeys := c.config.ListKeys()
 	c.mutex.Lock()
-	isDue := time.Since(c.pollTime) >= pollInterval
-	if isDue {
-		c.previousPollTime = c.pollTime
-		c.pollTime = time.Now()
-		maps.DeleteFunc(
-			c.nodes,
-			func(key chain.Address, _ []receivedReport) bool { return !slices.Contains(keys, key) },
-		)
+	if time.Since(c.pollTime) >= pollInterval {
+		c.previousPollTime, c.pollTime = c.pollTime, time.Now()
+		c.pollCount++
+		polled := make(map[chain.Address][]receivedReport, len(keys))
 		for _, key := range keys {
-			c.nodes[key] = slices.Clip(c.nodes[key])
+			polled[key] = c.nodes[key]
 		}
+		c.nodes, recipients = polled, c.selectRecipients(keys, ownKeys)
 	}
 	var delay time.Duration
 	if c.pollTime.Sub(c.previousPollTime) > 2*pollInterval {
 		delay = max(0, answerTimeout-time.Since(c.pollTime))
 	}
 	c.mutex.Unlock()
-	if isDue {
-		for _, key := range keys {
-			c.config.Send(key, nil)
-		}
+	for _, key := range recipients {
+		c.config.Send(key, nil)
 	}
 	return delay
+}
+
+// selectRecipients returns one of each set of keys that are known to share their nodes. It is another one at each
+// poll, which finds a node that has only some of them.
+func (c *Collector) selectRecipients(keys, ownKeys []chain.Address) (recipients []chain.Address) {
+	isOwn, keysByNodes := map[chain.Address]bool{}, map[string][]chain.Address{}
+	for _, key := range ownKeys {
+		isOwn[key] = true
+	}
+	for _, key := range keys {
+		var ids []string
+		for _, node := range c.nodes[key] {
+			ids = append(ids, node.ID)
+		}
+		if len(ids) == 0 && !isOwn[key] {
+			recipients = append(recipients, key)
+			continue
+		}
+		nodes := fmt.Sprintf("%q", slices.Sorted(slices.Values(ids)))
+		keysByNodes[nodes] = append(keysByNodes[nodes], key)
+	}
+	for _, nodes := range slices.Sorted(maps.Keys(keysByNodes)) {
+		recipients = append(recipients, keysByNodes[nodes][c.pollCount%len(keysByNodes[nodes])])
+	}
+	return recipients
 }
 
 // ListNodes returns the last report of each node that has answered for key, primaries first.

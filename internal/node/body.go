@@ -27,7 +27,7 @@ type earlyBody struct {
 // parent, if these outlast the interval (journal/early-body.md). It requires the mutex.
 func (n *node) scheduleBody(parent *candidate) {
 	validators, height := n.height.State.NextValidators, n.height.getNumber()+1
-	if validators.At(validators.ProposerAt(0)).Address != n.address {
+	if n.signing.keys[validators.At(validators.ProposerAt(0)).PublicKey] == nil {
 		return
 	}
 	n.executor.PrepareBlock(parent.block) // Only this node's execution delays the next proposal.

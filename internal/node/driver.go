@@ -33,10 +33,7 @@ type heightState struct {
 func (h *heightState) getNumber() int64 { return h.State.Height + 1 }
 
 func (n *node) startConsensus() {
-	config := consensus.Config{Timeouts: consensus.DefaultTimeouts()}
-	if n.publicKey != nil {
-		config.Keys = []chain.PublicKey{*n.publicKey}
-	}
+	config := consensus.Config{Keys: n.listKeys(), Timeouts: consensus.DefaultTimeouts()}
 	if n.config.Standby {
 		config.Role = consensus.RoleStandby
 	}
@@ -56,9 +53,7 @@ func (n *node) startConsensus() {
 		n.completeView(view)
 		return nil
 	})
-	if n.signer != nil {
-		n.startTask(n.monitorSigner)
-	}
+	n.startTask(n.monitorSigner)
 }
 
 // completeView reads a view again whose block or previous state was damaged at the start, until catch-up has repaired
@@ -145,12 +140,7 @@ func (n *node) runEffect(effect core.Effect) {
 	case consensus.ScheduleTimer:
 		n.timer.Reset(effect.At - platform.ReadBootClock())
 	case consensus.Sign:
-		for _, request := range effect.Requests {
-			n.requestSignature(request.SignRequest)
-			if request.Message.Block.IsNil() {
-				n.pool.SuspectProposer()
-			}
-		}
+		n.requestSignatures(effect.Requests)
 	case consensus.PublishVotes:
 		n.network.PublishVotes(effect.Group)
 		n.prepareBlock(effect.Group.Message)
@@ -170,8 +160,10 @@ func (n *node) runEffect(effect core.Effect) {
 		n.signing.isHaltReported = effect.IsHalted
 		n.publishView()
 	case core.SetOwnStatements:
-		for _, statement := range effect.Statements {
-			n.network.SetOwnStatement(gossip.Statement(statement))
+		if n.mesh != nil {
+			n.mesh.SetOwnStatements(effect.Statements)
+		} else {
+			n.gossip.SetOwnStatement(gossip.Statement(effect.Statements[0])) // On this path the node's key never changes.
 		}
 	case core.SetStatementDemand:
 		n.network.SetStatementDemand(effect.IsActive)
@@ -204,7 +196,7 @@ func (n *node) handleCommit(committed *execution.Committed) {
 	if !isPassed {
 		n.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round,
 			"block", committed.ID, "transactions", len(transactions))
-	} else if n.signer != nil {
+	} else {
 		n.signer.ObservePassedView(view)
 	}
 	n.runLocked(func() {

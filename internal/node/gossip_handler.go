@@ -31,7 +31,7 @@ func (h gossipHandler) OnAssembledBlock(block *recipe.Block) {
 
 func (h gossipHandler) OnVotes(group *chain.VoteGroup) {
 	h.runLocked(func() {
-		h.observeOwnVote(group)
+		h.observeOwnVotes(group)
 		h.enqueueEvent(consensus.Votes{Group: group})
 	})
 }
@@ -57,13 +57,15 @@ func (n *node) submitConflict(validatorIndex int, first, second chain.SignedMess
 	return n.executor.SubmitEvidence(evidence)
 }
 
-func (h gossipHandler) handleRecovery(origin chain.Address, payload []byte) {
+// handleRecovery takes a payload that a node has sent as the validator origin. origins are all its validators, or nil
+// on the relays' path.
+func (h gossipHandler) handleRecovery(origin chain.Address, origins []chain.Address, payload []byte) {
 	// The session decodes payload under the lock that signing needs, and anyone can endorse a node of its own.
 	state := h.executor.State()
 	isValidator := slices.ContainsFunc([]*chain.ValidatorSet{state.LastValidators, state.Validators, state.NextValidators},
 		func(validators *chain.ValidatorSet) bool { return validators != nil && validators.GetPower(origin) > 0 })
-	if h.signer != nil && isValidator {
-		h.signer.HandleRecovery(origin, payload)
+	if isValidator {
+		h.signer.HandleRecovery(append([]chain.Address{origin}, origins...), payload)
 	}
 }
 

@@ -70,7 +70,7 @@ func (n *node) configureInitialTrust(config *catchup.Config) error {
 	if err != nil {
 		return err
 	}
-	if n.signer != nil {
+	if len(n.listKeys()) > 0 {
 		config.PollTrustRoot = n.signer.PollTrustRoot
 	}
 	config.GenesisValidatorsHash = assumed.Validators.Hash()
@@ -96,7 +96,7 @@ func (n *node) obtainInitialState() (*chain.State, error) {
 	}
 	err = configfile.WriteFile(getInitialStatePath(n.home), encodeInitialState(stored), 0o644)
 	// A signer's trust root can take the place of the file.
-	if err != nil && n.signer == nil {
+	if err != nil && len(n.listKeys()) == 0 {
 		n.initialStateProblem = fmt.Sprintf("cannot keep the validators of InitChain, which a loss of data/ would "+
 			"need (%v); copy that file from another node", err)
 	}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"strconv"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -18,10 +16,10 @@ var signOutcomeLabels = map[platform.SignOutcome]string{
 }
 
 type metrics struct {
-	registry                   *prometheus.Registry
-	transactions, missedBlocks prometheus.Counter
-	signRequests               *prometheus.CounterVec
-	signLatency                prometheus.Histogram
+	registry     *prometheus.Registry
+	transactions prometheus.Counter
+	signRequests *prometheus.CounterVec
+	signLatency  prometheus.Histogram
 }
 
 // newMetrics computes gauges when they are scraped, so that they cost nothing per block.
@@ -31,18 +29,14 @@ func newMetrics(node *node) *metrics {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		node.host.Collector(),
+		newKeyCollector(node),
 	)
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("haltsafe_node_", registry))
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
 	addFlag := func(name, help string, isSet func() bool) {
-		addGauge(name, help, func() float64 {
-			if isSet() {
-				return 1
-			}
-			return 0
-		})
+		addGauge(name, help, func() float64 { return convertFlag(isSet()) })
 	}
 	addGauge(
 		"height",
@@ -81,42 +75,11 @@ func newMetrics(node *node) *metrics {
 			ConstLabels: prometheus.Labels{"reason": string(reason)},
 		}, func() float64 { return float64(node.pool.CountDrops()[reason]) })
 	}
-	if node.signer != nil {
-		addFlag(
-			"signer_ready",
-			"1 while a majority of the signer cluster can sign for the key.",
-			func() bool { return node.signer.GetStatus().Ready },
-		)
-		factory.NewGauge(prometheus.GaugeOpts{
-			Name: "key_info",
-			Help: "1, with the address of the node's key.",
-			ConstLabels: prometheus.Labels{
-				"address": node.address.String(),
-				"standby": strconv.FormatBool(node.config.Standby),
-			},
-		}).Set(1)
-		addFlag("key_jailed", "1 while the key is jailed.", func() bool {
-			isJailed, _ := node.getJailStatus()
-			return isJailed
-		})
-		addGauge(
-			"key_downtime_ratio",
-			"Missed blocks in the downtime window, over the number that jails.",
-			func() float64 {
-				_, usedShare := node.getJailStatus()
-				return usedShare
-			},
-		)
-	}
 	return &metrics{
 		registry: registry,
 		transactions: factory.NewCounter(
 			prometheus.CounterOpts{Name: "transactions_total", Help: "Transactions in applied blocks."},
 		),
-		missedBlocks: factory.NewCounter(prometheus.CounterOpts{
-			Name: "key_missed_blocks_total",
-			Help: "Recorded commits without the key's precommit, while this node was current.",
-		}),
 		signRequests: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: "sign_requests_total", Help: "Signing requests by outcome."},
 			[]string{"outcome"},
@@ -127,8 +90,4 @@ func newMetrics(node *node) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 	}
-}
-
-func (n *node) getJailStatus() (isJailed bool, usedShare float64) {
-	return n.rpc.GetJailStatus(*n.publicKey)
 }

@@ -39,7 +39,6 @@ type blockNetwork interface {
 }
 
 type statementNetwork interface {
-	SetOwnStatement(statement gossip.Statement)
 	SetStatementDemand(isActive bool)
 	ObserveCommits(state *chain.State, lastCommit, recorded *chain.VoteGroup)
 	GetReachable() chain.Bitmap
@@ -49,5 +48,4 @@ type statementNetwork interface {
 type routedNetwork interface {
 	RegisterTopic(topic gossip.Topic, receive func(origin chain.Address, payload []byte) error)
 	SendToValidator(topic gossip.Topic, to chain.Address, payload []byte)
-	SendRecovery(to chain.Address, payload []byte)
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"path/filepath"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -15,14 +14,15 @@ func (n *node) openNetwork() error {
 	if err != nil {
 		return err
 	}
-	state, isMesh := n.executor.State(), isMeshDefault || n.hooks.IsMesh
+	state, isMesh := n.executor.State(), n.isMesh()
+	endorsements, err := n.listEndorsements(chain.PublicKey(key.ID()))
+	if err != nil {
+		return err
+	}
+	n.setEndorsements(endorsements)
 	var endorsement *chain.Endorsement
-	if n.signer != nil {
-		endorsement = n.signer.EndorseNode(chain.PublicKey(key.ID()))
-		if endorsement == nil {
-			return errors.New("the signer credential has no endorsement; replace it with `haltsafe signer credential issue`")
-		}
-		n.endorsements = map[chain.Address]*chain.Endorsement{n.address: endorsement}
+	if len(endorsements) > 0 {
+		endorsement = endorsements[0]
 	}
 	n.host, err = p2p.New(p2p.Options{
 		Config: n.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash,
@@ -33,12 +33,12 @@ func (n *node) openNetwork() error {
 	if err != nil {
 		return err
 	}
-	if isMesh {
-		n.openMesh()
-	} else {
+	if !isMesh {
 		n.openGossip()
+		return nil
 	}
-	return nil
+	n.openMesh()
+	return n.announceEndorsements(endorsements)
 }
 
 func (n *node) openMesh() {
@@ -56,12 +56,13 @@ func (n *node) openMesh() {
 func (n *node) openGossip() {
 	state, handler := n.executor.State(), gossipHandler{n}
 	var signerProbe gossip.SignerProbe
-	if n.signer != nil {
-		signerProbe = n.signer
+	if keys := n.listKeys(); len(keys) > 0 {
+		signerProbe = singleKeyProbe{n.signer, keys[0]}
 	}
 	n.gossip = gossip.New(n.host, gossip.Options{
 		ChainID: state.ChainID, Handler: handler, OnStatements: handler.handleStatements, OnBadBlock: handler.OnBadBlock,
-		OnRecoveryFrom: handler.handleRecovery, OnPreference: handler.handlePreference,
+		OnRecoveryFrom:        func(origin chain.Address, payload []byte) { handler.handleRecovery(origin, nil, payload) },
+		OnPreference:          handler.handlePreference,
 		OnCongestedValidators: handler.handleCongestion, OnBody: handler.handleBody,
 		OnBlockProgress: handler.OnBlockProgress, Signer: signerProbe, Hooks: n.hooks.Gossip, Logger: n.env.Logger,
 	})

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -51,14 +52,17 @@ func (n *node) readCondition() core.Condition {
 		n.isCatchingUp = condition.IsCatchingUp
 		n.publishView()
 	}
-	if n.signer != nil {
-		majority := n.signer.GetMajorityView()
-		n.isSignerUnresponsive = n.signer.IsUnresponsive()
-		condition.Signers = map[chain.PublicKey]core.SignerCondition{*n.publicKey: {
-			IsReady: n.signer.GetStatus().Ready, IsConnected: n.signer.HasConnectedMajority(),
-			IsUnresponsive: n.isSignerUnresponsive, AnswerAge: n.signer.GetAnswerAge(), IsRestored: !majority.IsIntact,
-			Record: majority.Record, RecordAge: majority.RecordAge,
-		}}
+	signers := n.signer.ListConditions()
+	condition.Signers, n.signing.unresponsiveKeys = make(map[chain.PublicKey]core.SignerCondition, len(signers)), nil
+	for _, signer := range signers {
+		condition.Signers[signer.Key] = core.SignerCondition{
+			IsReady: signer.IsReady, IsConnected: signer.IsConnected, IsUnresponsive: signer.IsUnresponsive,
+			AnswerAge: signer.AnswerAge, IsRestored: !signer.Majority.IsIntact,
+			Record: signer.Majority.Record, RecordAge: signer.Majority.RecordAge,
+		}
+		if signer.IsUnresponsive {
+			n.signing.unresponsiveKeys = append(n.signing.unresponsiveKeys, signer.Key)
+		}
 	}
 	return condition
 }
@@ -68,7 +72,7 @@ func (n *node) readCondition() core.Condition {
 func (n *node) monitorSigner() error {
 	for platform.Sleep(n.ctx, signerCheckInterval) {
 		n.runLocked(func() {
-			if n.signer.IsUnresponsive() != n.isSignerUnresponsive {
+			if !slices.Equal(n.signer.ListUnresponsiveKeys(), n.signing.unresponsiveKeys) {
 				n.enqueueTick()
 			}
 		})
@@ -79,8 +83,8 @@ func (n *node) monitorSigner() error {
 // enqueueTick requires the mutex.
 func (n *node) enqueueTick() {
 	condition := n.readCondition()
-	if len(n.driver.ListKeysToRead(platform.ReadBootClock(), condition)) > 0 {
-		n.signer.RequestRecord()
+	if keys := n.driver.ListKeysToRead(platform.ReadBootClock(), condition); len(keys) > 0 {
+		n.signer.RequestRecord(keys...)
 	}
 	if n.lacksRespondents() != n.height.MayBeIsolated {
 		n.publishView()

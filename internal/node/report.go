@@ -4,29 +4,55 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/monitor"
+	"github.com/haltsafe/haltsafe/internal/routing"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
 )
 
-func (n *node) buildReport() rpcclient.NodeReport {
-	report := rpcclient.NodeReport{
-		ID:        n.host.ID().String(),
-		Moniker:   n.config.Moniker,
-		IsStandby: n.config.Standby,
-		Problem:   n.describeSignerProblem(),
+func (n *node) openMonitor() {
+	n.monitor = monitor.NewCollector(monitor.Config{
+		Send:     func(to chain.Address, payload []byte) { n.network.SendToValidator(monitorTopic, to, payload) },
+		ListKeys: n.listAddresses, BuildReports: n.buildReports,
+	})
+	if n.mesh == nil {
+		n.network.RegisterTopic(monitorTopic, func(origin chain.Address, payload []byte) error {
+			return n.monitor.HandleMessage(origin, []chain.Address{origin}, payload)
+		})
+		return
 	}
-	if n.getProgress().IsCatchingUp {
-		report.Problem = "the node is catching up"
+	n.mesh.RegisterReceiver(routing.Topic(monitorTopic), func(message routing.Message) error {
+		return n.monitor.HandleMessage(message.From, message.Origins, message.Payload)
+	})
+}
+
+// buildReports returns a report for each key.
+func (n *node) buildReports() map[chain.Address]rpcclient.NodeReport {
+	keys, isCatchingUp := n.listKeys(), n.getProgress().IsCatchingUp
+	problems := make([]string, len(keys))
+	for index, key := range keys {
+		if problems[index] = "the node is catching up"; !isCatchingUp {
+			problems[index] = describeSignerProblem(n.signer.GetStatus(key))
+		}
 	}
+	reports, id := make(map[chain.Address]rpcclient.NodeReport, len(keys)), n.host.ID().String()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	report.Missed = n.signing.misses.ListRuns()
-	return report
+	for index, publicKey := range keys {
+		if key := n.signing.keys[publicKey]; key != nil {
+			reports[key.address] = rpcclient.NodeReport{
+				ID: id, Moniker: n.config.Moniker, IsStandby: n.config.Standby, Problem: problems[index],
+				Missed: key.misses.ListRuns(),
+			}
+		}
+	}
+	return reports
 }
 
 // describeSignerProblem returns an empty string while the signer is ready.
-func (n *node) describeSignerProblem() string {
-	status := n.signer.GetStatus()
+func describeSignerProblem(status client.Status) string {
 	if status.Ready {
 		return ""
 	}
@@ -46,19 +72,21 @@ func (n *node) describeSignerProblem() string {
 	return problem
 }
 
-// recordParticipation looks for this node's key in the commit that a block records. It requires the mutex.
+// recordParticipation looks for this node's keys in the commit that a block records. It requires the mutex.
 func (n *node) recordParticipation(committed *execution.Committed) {
-	if n.signer == nil || committed.Block == nil || committed.Block.LastCommit == nil {
+	if committed.Block == nil || committed.Block.LastCommit == nil {
 		return
 	}
 	commit := committed.Block.LastCommit
-	index, isDue := committed.PreviousState.LastValidators.IndexOf(n.address)
-	isMissed := isDue && !commit.Signers.Has(index)
-	var signerProblem string
-	// The signer's present state says nothing about a block of a catch-up.
-	if isMissed && committed.State.Height == n.decidedHeight {
-		signerProblem = n.describeSignerProblem()
-		n.metrics.missedBlocks.Inc()
+	for publicKey, key := range n.signing.keys {
+		index, isDue := committed.PreviousState.LastValidators.IndexOf(key.address)
+		isMissed := isDue && !commit.Signers.Has(index)
+		var signerProblem string
+		// The signer's present state says nothing about a block of a catch-up.
+		if isMissed && committed.State.Height == n.decidedHeight {
+			signerProblem = describeSignerProblem(n.signer.GetStatus(publicKey))
+			key.missedBlockCount++
+		}
+		key.misses.ObserveCommit(commit.Height, isMissed, signerProblem)
 	}
-	n.signing.misses.ObserveCommit(commit.Height, isMissed, signerProblem)
 }

@@ -1,50 +1,33 @@
 package node
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
-	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/routing"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
 
-const maxRecentLatencies = 256
+const (
+	maxRecentLatencies = 256
+	// maxOpenRequests per key are timed. The signer client ends each request, unless the key's credential is removed.
+	maxOpenRequests = 256
+)
 
-// signingState tracks this node's requests and the key's record.
+// signingState tracks this node's keys and their requests.
 type signingState struct {
 	isHaltReported bool
-	// requestTimes has an entry per open request. The session ends each one, if only by expiry.
-	requestTimes        map[chain.Message]time.Duration
+	// publicKeys lists keys in ascending order. It is replaced, and never changed in place.
+	publicKeys []chain.PublicKey
+	keys       map[chain.PublicKey]*ownKey
+	// unresponsiveKeys are those of the latest core.Condition.
+	unresponsiveKeys    []chain.PublicKey
 	recentLatencies     []time.Duration
 	refused, unanswered uint64
-	misses              monitor.MissLog
-}
-
-func (n *node) openSigner() error {
-	signer, err := client.New(n.home, n.env, client.Options{
-		Standby: n.config.Standby, Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer,
-		Links: proofenc.LinkSource{LoadAfter: n.loadLinkAfter, LoadRetained: n.loadRetainedLink},
-	})
-	if errors.Is(err, client.ErrNoCredential) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	if signer.ChainID() != n.genesis.ChainID {
-		return fmt.Errorf("the signer credential is for chain %q, but genesis.json is for chain %q", signer.ChainID(),
-			n.genesis.ChainID)
-	}
-	n.signer, n.publicKey, n.address = signer, new(signer.PublicKey()), signer.PublicKey().Address()
-	n.signing.requestTimes = map[chain.Message]time.Duration{}
-	return nil
 }
 
 // loadLinkAfter returns nil on any error. The signer's status then asks for a pin.
@@ -63,17 +46,31 @@ func (n *node) loadRetainedLink(height int64) *proofenc.Link {
 	return (*proofenc.Link)(link)
 }
 
-func (n *node) requestSignature(request protocol.SignRequest) {
-	n.signing.requestTimes[request.Message] = platform.ReadBootClock()
-	n.signing.misses.ObserveRequest(request.Message)
-	n.signer.Sign(request)
+func (n *node) requestSignatures(requests []consensus.KeyRequest) {
+	now, hasNilVote := platform.ReadBootClock(), false
+	batch := make([]client.Request, len(requests))
+	for index, request := range requests {
+		batch[index] = client.Request(request)
+		hasNilVote = hasNilVote || request.Message.Block.IsNil()
+		if key := n.signing.keys[request.Key]; key != nil {
+			if len(key.requestTimes) == maxOpenRequests {
+				clear(key.requestTimes)
+			}
+			key.requestTimes[request.Message] = now
+			key.misses.ObserveRequest(request.Message)
+		}
+	}
+	n.signer.Sign(batch...)
+	if hasNilVote {
+		n.pool.SuspectProposer()
+	}
 }
 
 // publishView tells the signer session where the chain stands. It requires the mutex.
 func (n *node) publishView() {
 	// A deferred InitChain may still replace the validator set, and with it the proof of height 1.
 	n.isViewWithheld = n.executor.GetMismatch() != nil && n.height.State.Height == 0
-	if n.signer == nil || n.isViewWithheld {
+	if n.isViewWithheld {
 		return
 	}
 	n.height.CaughtUp, n.height.MayBeSlow = !n.isCatchingUp, !n.signing.isHaltReported
@@ -82,25 +79,23 @@ func (n *node) publishView() {
 	n.signer.SetView(n.height.View)
 }
 
-// observeOwnVote reports this key's vote in a group of the current height, since a signature above
+// observeOwnVotes reports the votes of this node's keys in a group of the current height, since a signature above
 // the signer's record reveals a restore. It requires the mutex.
-func (n *node) observeOwnVote(group *chain.VoteGroup) {
-	if n.signer == nil || group.Height != n.height.getNumber() {
-		return
-	}
-	if index, found := n.height.State.Validators.IndexOf(n.address); found {
-		if vote, found := group.Get(index); found {
-			n.signer.ObserveSignature(vote)
-		}
+func (n *node) observeOwnVotes(group *chain.VoteGroup) {
+	if group.Height == n.height.getNumber() {
+		n.signer.ObserveVotes(n.height.State.Validators, group)
 	}
 }
 
-func (n *node) handleSignerOutput(output session.Output) {
+func (n *node) handleSignerOutput(output client.Output) {
+	if output.HaveKeysChanged {
+		n.reloadKeys()
+	}
 	for _, recovery := range output.Recovery {
 		if n.hooks.EditRecovery != nil {
 			recovery.Payload = n.hooks.EditRecovery(recovery.Payload)
 		}
-		n.network.SendRecovery(recovery.To, recovery.Payload)
+		n.sendRecovery(recovery)
 	}
 	for _, claim := range output.Claims {
 		if err := n.executor.SubmitClaim(claim); err != nil {
@@ -108,29 +103,46 @@ func (n *node) handleSignerOutput(output session.Output) {
 		}
 	}
 	n.runLocked(func() {
-		var results []consensus.KeyResult
-		for _, result := range output.Results {
-			n.recordResult(result)
-			results = append(results, consensus.KeyResult{Key: *n.publicKey, SignResult: result})
-		}
-		if len(results) > 0 {
+		if len(output.Results) > 0 {
+			results := make([]consensus.KeyResult, len(output.Results))
+			for index, result := range output.Results {
+				n.recordResult(result)
+				results[index] = consensus.KeyResult(result)
+			}
 			n.enqueueEvent(consensus.SignResults{Results: results})
 		}
-		if output.Record != nil {
+		if len(output.Records) > 0 {
+			records := make([]consensus.KeyRecord, len(output.Records))
+			for index, record := range output.Records {
+				records[index] = consensus.KeyRecord{Key: record.Key, Record: *record.Record}
+			}
 			n.enqueueTick()
-			n.enqueueEvent(consensus.SignerRecords{Records: []consensus.KeyRecord{{Key: *n.publicKey, Record: *output.Record}}})
+			n.enqueueEvent(consensus.SignerRecords{Records: records})
 		}
 	})
 }
 
-func (n *node) recordResult(result protocol.SignResult) {
-	signing := &n.signing
-	signing.misses.ObserveResult(result)
-	requestTime, found := signing.requestTimes[result.Requested]
+func (n *node) sendRecovery(recovery client.Recovery) {
+	if n.mesh == nil {
+		n.gossip.SendRecovery(recovery.To, recovery.Payload)
+		return
+	}
+	n.mesh.SendMessage(routing.Message{
+		Topic: routing.RecoveryTopic, From: recovery.From, To: recovery.To, Payload: recovery.Payload,
+	})
+}
+
+func (n *node) recordResult(result client.Result) {
+	signing, key := &n.signing, n.signing.keys[result.Key]
+	if key == nil {
+		return
+	}
+	key.misses.ObserveResult(result.SignResult)
+	requestTime, found := key.requestTimes[result.Requested]
 	if !found {
 		return
 	}
-	delete(signing.requestTimes, result.Requested)
+	delete(key.requestTimes, result.Requested)
 	latency, outcome := platform.ReadBootClock()-requestTime, platform.SignOutcomeRefused
 	switch {
 	case result.Outcome == protocol.OutcomeExpired:
@@ -147,6 +159,6 @@ func (n *node) recordResult(result protocol.SignResult) {
 	}
 	n.metrics.signRequests.WithLabelValues(signOutcomeLabels[outcome]).Inc()
 	n.env.Observer.ObserveSignRequest(result.Requested.Position, outcome, latency)
-	n.env.Logger.Debug("signing request ended", "request", result.Requested, "outcome", result.Outcome, "reason",
-		result.Reason, "latency", latency)
+	n.env.Logger.Debug("signing request ended", "validator", key.address, "request", result.Requested,
+		"outcome", result.Outcome, "reason", result.Reason, "latency", latency)
 }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -15,17 +13,20 @@ import (
 func (n *node) newStatementOptions() meshnet.StatementOptions {
 	return meshnet.StatementOptions{
 		GetAnswerAges: func() map[chain.Address]time.Duration {
-			return map[chain.Address]time.Duration{n.address: n.signer.GetAnswerAge()}
+			ages := map[chain.Address]time.Duration{}
+			for _, signer := range n.signer.ListConditions() {
+				ages[signer.Key.Address()] = signer.AnswerAge
+			}
+			return ages
 		},
-		RequestAnswers:     func() { n.signer.RequestAnswers() },
+		RequestAnswers:     n.signer.RequestAnswers,
 		ClaimsAllReachable: n.hooks.Gossip.ClaimsAllReachable,
 	}
 }
 
 func (n *node) connectSignerToMesh() {
-	n.mesh.SetEndorsements(slices.Collect(maps.Values(n.endorsements)))
 	n.mesh.RegisterReceiver(routing.RecoveryTopic, func(message routing.Message) error {
-		gossipHandler{n}.handleRecovery(message.From, message.Payload)
+		gossipHandler{n}.handleRecovery(message.From, message.Origins, message.Payload)
 		return nil
 	})
 }

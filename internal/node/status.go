@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/rpc"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
@@ -12,21 +13,23 @@ func (n *node) newRPCBackend() rpc.Backend {
 	return rpc.Backend{
 		Node: rpc.NodeInfo{
 			ID: n.host.ID().String(), Moniker: n.config.Moniker, Version: version.Get(),
-			PeerAddress: n.host.ListenAddress(), PublicKey: n.publicKey,
+			PeerAddress: n.host.ListenAddress(),
 		},
-		Genesis:     n.genesis,
-		ReadGenesis: func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(n.home)) },
-		GetState:    n.executor.State,
-		GetProgress: n.getProgress,
-		GetStatus:   n.getStatus,
-		GetPeers:    n.host.Peers,
-		AddEvidence: n.executor.SubmitEvidence,
-		Monitor:     n.monitor,
-		Store:       n.store,
-		Mempool:     n.pool,
-		Application: n.application,
-		Metrics:     n.metrics.registry,
-		Logger:      n.env.Logger,
+		Genesis:         n.genesis,
+		ReadGenesis:     func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(n.home)) },
+		GetState:        n.executor.State,
+		GetProgress:     n.getProgress,
+		GetStatus:       n.getStatus,
+		ListKeys:        n.listKeys,
+		GetSignerStatus: n.getSignerStatus,
+		GetPeers:        n.host.Peers,
+		AddEvidence:     n.executor.SubmitEvidence,
+		Monitor:         n.monitor,
+		Store:           n.store,
+		Mempool:         n.pool,
+		Application:     n.application,
+		Metrics:         n.metrics.registry,
+		Logger:          n.env.Logger,
 	}
 }
 
@@ -41,14 +44,6 @@ func (n *node) getStatus() rpc.Status {
 		problems = append(problems, "the chain has continued past halt_height; upgrade the node and remove that setting")
 	}
 	status.Problems = slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
-	if n.signer != nil {
-		status.Signer = &rpc.SignerStatus{}
-		for _, replica := range n.signer.GetStatus().Replicas {
-			status.Signer.Replicas = append(status.Signer.Replicas, rpc.ReplicaStatus{
-				Cluster: replica.Cluster, Name: replica.Name, Connected: replica.Connected, State: replica.State,
-			})
-		}
-	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.driver == nil {
@@ -67,10 +62,44 @@ func (n *node) getStatus() rpc.Status {
 		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits
 	}
-	if signer := status.Signer; signer != nil {
-		signer.Latencies, signer.Refused, signer.Unanswered = slices.Clone(
-			n.signing.recentLatencies,
-		), n.signing.refused, n.signing.unanswered
-	}
 	return status
+}
+
+// getSignerStatus returns nil on a node without a key.
+func (n *node) getSignerStatus() *rpc.SignerStatus {
+	keys := n.listKeys()
+	if len(keys) == 0 {
+		return nil
+	}
+	status := &rpc.SignerStatus{}
+	for _, key := range keys {
+		signer := n.signer.GetStatus(key)
+		status.Keys = append(status.Keys, rpc.KeyStatus{PublicKey: key, Problem: describeSignerProblem(signer)})
+		for _, replica := range signer.Replicas {
+			status.Replicas = mergeReplicaStatus(status.Replicas, replica)
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	status.Latencies = slices.Clone(n.signing.recentLatencies)
+	status.Refused, status.Unanswered = n.signing.refused, n.signing.unanswered
+	return status
+}
+
+// mergeReplicaStatus lists each replica once. It is ready only if it is for all its keys, and otherwise has the state
+// of the first for which it is not.
+func mergeReplicaStatus(replicas []rpc.ReplicaStatus, replica client.ReplicaStatus) []rpc.ReplicaStatus {
+	added := rpc.ReplicaStatus{
+		Cluster: replica.Cluster, Name: replica.Name, Connected: replica.Connected, State: replica.State,
+	}
+	index := slices.IndexFunc(replicas, func(other rpc.ReplicaStatus) bool {
+		return other.Cluster == added.Cluster && other.Name == added.Name
+	})
+	if index < 0 {
+		return append(replicas, added)
+	}
+	if replicas[index].State == "ready" {
+		replicas[index] = added
+	}
+	return replicas
 }

@@ -27,14 +27,17 @@ type Backend struct {
 	GetState    func() *chain.State
 	GetProgress func() core.Status
 	GetStatus   func() Status
-	GetPeers    func() []p2p.Peer
-	AddEvidence func(*chain.Evidence) error
-	Store       *store.Store
-	Mempool     Mempool
-	Application Application
-	Monitor     *monitor.Collector
-	Metrics     prometheus.Gatherer
-	Logger      *slog.Logger
+	// ListKeys returns the node's validator keys. Without any, GetSignerStatus returns nil.
+	ListKeys        func() []chain.PublicKey
+	GetSignerStatus func() *SignerStatus
+	GetPeers        func() []p2p.Peer
+	AddEvidence     func(*chain.Evidence) error
+	Store           *store.Store
+	Mempool         Mempool
+	Application     Application
+	Monitor         *monitor.Collector
+	Metrics         prometheus.Gatherer
+	Logger          *slog.Logger
 	// GetTrustProblem, if set, returns why the stored blocks may be false, or an empty string.
 	GetTrustProblem func() string
 }
@@ -59,8 +62,6 @@ type Application interface {
 // NodeInfo describes the node.
 type NodeInfo struct {
 	ID, Moniker, Version, PeerAddress string
-	// PublicKey is nil on a node without a validator key.
-	PublicKey *chain.PublicKey
 }
 
 // Status is an immutable snapshot of the node's progress.
@@ -78,12 +79,17 @@ type Status struct {
 	Reachable, Prevotes, Precommits chain.Bitmap
 	// ReadySigners have lately stated that their signer is ready. It is current only during a halt.
 	ReadySigners chain.Bitmap
-	// Signer is nil on a node without a validator key.
-	Signer *SignerStatus
 }
 
-// SignerStatus is the node's view of its signer cluster.
+// KeyStatus describes one key of the node. Problem is empty while its signer is ready.
+type KeyStatus struct {
+	PublicKey chain.PublicKey
+	Problem   string
+}
+
+// SignerStatus is the node's view of its signer clusters.
 type SignerStatus struct {
+	Keys     []KeyStatus
 	Replicas []ReplicaStatus
 	// Latencies holds recent times from request to signature, oldest first.
 	Latencies           []time.Duration

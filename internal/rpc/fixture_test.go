@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,8 +58,9 @@ type testNode struct {
 	isCatchingUp bool
 	fileSystem   *vfs.MemFS
 
-	statusMutex sync.Mutex
-	status      Status
+	signerStatus atomic.Pointer[SignerStatus]
+	statusMutex  sync.Mutex
+	status       Status
 }
 
 func newTestChain(t testing.TB, validatorCount int) *chaintest.Chain {
@@ -138,13 +140,17 @@ func startNodeOfChain(
 	registry.MustRegister(collectors.NewGoCollector())
 	node.server = NewServer(config, Backend{
 		Node: NodeInfo{
-			ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey,
+			ID: host.ID().String(), Moniker: "test", Version: "v1",
 		},
 		Genesis: node.Genesis, ReadGenesis: readGenesis,
 		GetStatus: node.getStatus, GetState: node.executor.State,
-		GetProgress: func() core.Status { return node.getStatus().Status },
-		Monitor:     monitor.NewCollector(monitor.Config{Send: func(chain.Address, []byte) {}}),
-		GetPeers:    host.Peers, AddEvidence: node.executor.SubmitEvidence,
+		GetProgress:     func() core.Status { return node.getStatus().Status },
+		ListKeys:        func() []chain.PublicKey { return []chain.PublicKey{node.Genesis.Validators[0].PublicKey} },
+		GetSignerStatus: node.signerStatus.Load,
+		Monitor: monitor.NewCollector(monitor.Config{
+			Send: func(chain.Address, []byte) {}, ListKeys: func() []chain.Address { return nil },
+		}),
+		GetPeers: host.Peers, AddEvidence: node.executor.SubmitEvidence,
 		Store: node.store, Mempool: node.mempool, Application: application, Metrics: registry, Logger: logger,
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

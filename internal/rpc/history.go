@@ -111,8 +111,8 @@ func (s *Server) getSigningHistory(call *jsonrpc.Call, params historyParams) (*r
 	}
 
 	result := &rpcclient.SigningHistory{FirstHeight: state.Height - int64(len(commits)), Keys: []rpcclient.KeyHistory{}}
-	if key := s.backend.Node.PublicKey; key != nil && !params.All {
-		result.ClusterID = getClusterID(state, *key)
+	if !params.All {
+		result.ClusterID = getClusterID(state, s.getMainKey(state.Validators))
 	}
 	for _, validator := range validators {
 		claim, record := state.Claims.Get(validator.PublicKey).Latest, staking.byKey[validator.PublicKey]

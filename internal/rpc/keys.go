@@ -39,11 +39,26 @@ func (t stakingTable) countBlocksUntilJail(key chain.PublicKey) int64 {
 	return 0
 }
 
-// GetJailStatus reports whether key is jailed, and the share of max_missed_blocks that it has used.
-func (s *Server) GetJailStatus(key chain.PublicKey) (isJailed bool, usedShare float64) {
-	table := s.loadStakingTable([]chain.Validator{{PublicKey: key}}, false)
-	validator := table.byKey[key]
-	return validator.Jailed, float64(validator.MissedBlockCount) / float64(table.params.MaxMissedBlocks+1)
+// JailStatus says whether a key is jailed, and which share of max_missed_blocks it has used.
+type JailStatus struct {
+	IsJailed  bool
+	UsedShare float64
+}
+
+// ListJailStatuses returns that of each key.
+func (s *Server) ListJailStatuses(keys []chain.PublicKey) []JailStatus {
+	listed, statuses := make([]chain.Validator, len(keys)), make([]JailStatus, len(keys))
+	for index, key := range keys {
+		listed[index].PublicKey = key
+	}
+	table := s.loadStakingTable(listed, false)
+	for index, key := range keys {
+		validator := table.byKey[key]
+		statuses[index] = JailStatus{
+			IsJailed: validator.Jailed, UsedShare: float64(validator.MissedBlockCount) / float64(table.params.MaxMissedBlocks+1),
+		}
+	}
+	return statuses
 }
 
 // appendJailed adds the jailed validators to listed, for which t was loaded.
@@ -66,18 +81,17 @@ func getClusterID(state *chain.State, key chain.PublicKey) string {
 	return ""
 }
 
-// findOwnKeys returns the keys that the cluster of this node's key has claimed. A key has no claim
+// findOwnKeys returns the keys that the clusters of this node's keys have claimed. A key has no claim
 // until one of its nodes has run, and is then recognized by its owner.
 func (s *Server) findOwnKeys(state *chain.State, staking stakingTable, listed []chain.Validator) (own []chain.Address) {
-	nodeKey := s.backend.Node.PublicKey
-	if nodeKey == nil {
-		return nil
+	nodeKeys, clusterIDs, owners := map[chain.PublicKey]bool{}, map[string]bool{}, map[app.Address]bool{}
+	for _, key := range s.backend.ListKeys() {
+		nodeKeys[key], clusterIDs[getClusterID(state, key)] = true, true
 	}
-	clusterID, owners := getClusterID(state, *nodeKey), map[app.Address]bool{}
 	var unclaimed []chain.Validator
 	for _, validator := range listed {
 		switch claimant := getClusterID(state, validator.PublicKey); {
-		case validator.PublicKey == *nodeKey || claimant == clusterID && claimant != "":
+		case nodeKeys[validator.PublicKey] || clusterIDs[claimant] && claimant != "":
 			own = append(own, validator.Address)
 			owners[staking.byKey[validator.PublicKey].Owner] = true
 		case claimant == "":

@@ -255,9 +255,9 @@ func TestNodeInformation(t *testing.T) {
 	block := node.commitBlock(nil)
 	node.editStatus(func(status *Status) {
 		status.Round, status.Step, status.Prevotes = 1, chain.StepPrevote, chain.Bitmap{0b0011}
-		status.Signer = &SignerStatus{
-			Latencies: []time.Duration{9 * time.Millisecond, time.Millisecond, 2 * time.Millisecond},
-		}
+	})
+	node.signerStatus.Store(&SignerStatus{
+		Latencies: []time.Duration{9 * time.Millisecond, time.Millisecond, 2 * time.Millisecond},
 	})
 	extended, err := node.client.GetStatus(ctx)
 	require.NoError(t, err)

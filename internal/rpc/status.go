@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -41,7 +40,7 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 		HaltsafeVersion: node.Version,
 		RulesVersion:    int32(state.Rules), RulesHeight: state.RulesHeight, Problems: status.Problems,
 		Liveness: s.describeLiveness(status),
-		Signer:   describeSigner(status.Signer),
+		Signer:   s.describeSigner(state.Validators),
 	}
 	// The store has no block at genesis or after a snapshot restore. CosmJS cannot connect if either hash is empty.
 	result.SyncInfo.LatestBlockHash, result.SyncInfo.LatestAppHash = state.LastBlockID.Hash[:], new(chain.Hash)[:]
@@ -64,7 +63,7 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 		}
 	}
 	// Clients require a key, so a node without one reports the all-zero key.
-	publicKey := *cmp.Or(node.PublicKey, &chain.PublicKey{})
+	publicKey := s.getMainKey(state.Validators)
 	address := publicKey.Address()
 	result.ValidatorInfo = coretypes.ValidatorInfo{Address: address[:], PubKey: cmted25519.PubKey(publicKey[:])}
 	if index, found := state.Validators.IndexOf(address); found {
@@ -125,11 +124,28 @@ func (s *Server) describeValidator(validator chain.Validator) rpcclient.Validato
 	}
 }
 
-func describeSigner(status *SignerStatus) *rpcclient.Signer {
+// getMainKey returns the node's key with the most power, or the zero key.
+func (s *Server) getMainKey(validators *chain.ValidatorSet) (main chain.PublicKey) {
+	highestPower := int64(-1)
+	for _, key := range s.backend.ListKeys() {
+		if power := validators.GetPower(key.Address()); power > highestPower {
+			main, highestPower = key, power
+		}
+	}
+	return main
+}
+
+func (s *Server) describeSigner(validators *chain.ValidatorSet) *rpcclient.Signer {
+	status := s.backend.GetSignerStatus()
 	if status == nil {
 		return nil
 	}
 	signer := &rpcclient.Signer{Replicas: status.Replicas, Refused: status.Refused, Unanswered: status.Unanswered}
+	for _, key := range status.Keys {
+		address := key.PublicKey.Address()
+		validator := s.describeValidator(chain.Validator{Address: address, Power: validators.GetPower(address)})
+		signer.Keys = append(signer.Keys, rpcclient.SignerKey{Validator: validator, Problem: key.Problem})
+	}
 	if sorted := slices.Sorted(slices.Values(status.Latencies)); len(sorted) > 0 {
 		getPercentileMs := func(percent int) float64 {
 			return float64(sorted[(len(sorted)*percent+99)/100-1].Microseconds()) / 1000

@@ -110,7 +110,7 @@ func TestDashboardAndMetricsShowJail(t *testing.T) {
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	require.Contains(t, string(metrics), "haltsafe_node_key_jailed 1\n")
+	require.Regexp(t, `haltsafe_node_key_jailed\{address="[0-9A-F]{40}"\} 1\n`, string(metrics))
 	rules, err := os.ReadFile("../../deploy/prometheus/node-alerts.yml")
 	require.NoError(t, err)
 	// A name after a colon belongs to a recording rule.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -105,11 +104,6 @@ func (s *statements) updateReachability(isNewHeight bool) {
 // SetOwnStatements replaces what this node signs for its keys. It signs nothing before the first call.
 func (s *statements) SetOwnStatements(own []core.Statement) {
 	s.protocol.SetOwnStatements(own)
-}
-
-// SetOwnStatement is SetOwnStatements for a node of one key.
-func (s *statements) SetOwnStatement(own gossip.Statement) {
-	s.SetOwnStatements([]core.Statement{core.Statement(own)})
 }
 
 // SetStatementDemand starts or stops asking every validator for its statement, about once a second.

@@ -74,9 +74,17 @@ type Validator struct {
 	VotingPower int64  `json:"voting_power"`
 }
 
-// Signer is a node's view of its signer cluster.
+// SignerKey is one key of a node.
+type SignerKey struct {
+	Validator Validator `json:"validator"`
+	// Problem is empty while the key's signer is ready.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Signer is a node's view of its signer clusters.
 type Signer struct {
-	Replicas []Replica `json:"replicas"`
+	Keys     []SignerKey `json:"keys"`
+	Replicas []Replica   `json:"replicas"`
 	// LatencyMs is nil before the first signature.
 	LatencyMs  *Latency `json:"latency_ms"`
 	Refused    uint64   `json:"refused"`

@@ -16,6 +16,9 @@ import (
 
 const reloadInterval = time.Second
 
+// ErrTooManyKeys means that the credentials exceed MultiplexerOptions.MaxKeyCount.
+var ErrTooManyKeys = errors.New("too many keys")
+
 // fileVersion tells whether a file has changed since it was read.
 type fileVersion struct{ modified, size int64 }
 
@@ -104,7 +107,7 @@ func (m *Multiplexer) checkCredential(path string, credential Credential) error 
 	credentials := maps.Clone(m.credentials)
 	credentials[path] = credential
 	if count := len(collectKeys(credentials)); count > limit {
-		return fmt.Errorf("%s would give this node %d keys, limit is %d", path, count, limit)
+		return fmt.Errorf("%w: %s would give this node %d, limit is %d", ErrTooManyKeys, path, count, limit)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,12 +21,12 @@ const (
 	logTailBytes = 1500
 )
 
-// BuildBinary builds the haltsafe binary from this tree, and returns its path.
-func BuildBinary(t testing.TB) string {
+// BuildBinary builds the haltsafe binary from this tree with the given flags of `go build`, and returns its path.
+func BuildBinary(t testing.TB, flags ...string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "haltsafe")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path,
-		"github.com/haltsafe/haltsafe/cmd/haltsafe").CombinedOutput()
+	arguments := slices.Concat([]string{"build", "-o", path}, flags, []string{"github.com/haltsafe/haltsafe/cmd/haltsafe"})
+	output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	require.NoError(t, err, "go build: %s", output)
 	return path
 }

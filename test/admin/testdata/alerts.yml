@@ -30,7 +30,7 @@ tests:
     interval: 15s
     input_series:
       - {series: 'haltsafe_node_key_info{instance="node", address="1"}', values: 1+0x20}
-      - {series: 'haltsafe_node_key_jailed{instance="node"}', values: 1+0x20}
+      - {series: 'haltsafe_node_key_jailed{instance="node", address="1"}', values: 1+0x20}
       - {series: 'haltsafe_signer_key_mark_height{key="two", address="2"}', values: 9+0x20}
       - {series: 'haltsafe_signer_key_nodes{key="two", address="2"}', values: 1+0x20}
       - {series: 'haltsafe_signer_key_fenced{key="two", address="2"}', values: 0+0x20}
