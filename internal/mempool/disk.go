@@ -22,7 +22,7 @@ const (
 // LoadPending reads the transactions that an earlier run has saved. They enter the pool once the node is current, and
 // before any new one. It must precede every other call.
 func (m *Mempool) LoadPending() error {
-	records, err := shared.LoadLog(m.log, m.options.FS, m.options.DataDirectory, m.options.Logger)
+	records, err := shared.LoadLog(m.log, &m.mutex, m.options.FS, m.options.DataDirectory, m.options.Logger)
 	if err != nil {
 		return err
 	}

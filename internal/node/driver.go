@@ -11,6 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -186,7 +187,9 @@ func (n *node) handleCommit(committed *execution.Committed) {
 			State:       committed.State,
 		})
 		n.metrics.transactions.Add(float64(len(transactions)))
-		n.pool.Update(committed.State, transactions)
+		n.pool.Update(committed.State, pool.Block{
+			Transactions: transactions, Hashes: committed.TransactionHashes, Results: committed.Results.TxResults,
+		})
 	} else {
 		n.pool.SkipTo(committed.State)
 	}

@@ -20,9 +20,9 @@ func computeProposalLimit(params chain.Params, timedOutRoundCount int) int64 {
 	return max(minProposalBytes, params.MaxBlockBytes>>timedOutRoundCount)
 }
 
-// reapTransactions returns the transactions of a new block on the mesh, and their hashes or nil.
+// reapTransactions returns the transactions of a new block on the mesh, and their hashes.
 func (n *node) reapTransactions(maxBytes int64) ([][]byte, []chain.Hash) {
-	return n.pool.Reap(maxBytes), nil
+	return n.pool.(lanePool).Pool.Reap(maxBytes)
 }
 
 func (n *node) buildBlock(request consensus.BuildBlock) {

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"context"
 	"crypto/sha256"
 	"fmt"
 )
@@ -23,7 +22,7 @@ type suspendedItem struct {
 }
 
 func (l *ledger) loadItems() error {
-	records, err := LoadLog(l.log, l.options.FS, l.options.DataDirectory, l.options.Logger)
+	records, err := LoadLog(l.log, &l.mutex, l.options.FS, l.options.DataDirectory, l.options.Logger)
 	for _, record := range records {
 		l.markLocal(l.addItem(record.Transaction, sha256.Sum256(record.Transaction)),
 			&localRecord{logKey: record.Key, checkedHeight: record.Height, wasSuspended: true})
@@ -125,25 +124,3 @@ func (l *ledger) checkLog() error {
 	}
 	return nil
 }
-
-// HandOver saves and replicates the local transactions before a shutdown. The lanes should still be running.
-func (p *Pool) HandOver(ctx context.Context) {
-	p.ledger.mutex.Lock()
-	commit, count := p.ledger.log.StartCommit(), p.ledger.localUsage.count
-	p.ledger.mutex.Unlock()
-	logger := p.ledger.options.Logger
-	if err := commit.Wait(context.Background()); err != nil {
-		logger.Warn("pending transactions may be lost", "error", err)
-	}
-	if count == 0 {
-		return
-	}
-	if err := p.Replicate(ctx, nil); err != nil {
-		logger.Info("pending transactions wait on disk for the next start", "count", count, "cause", err)
-	} else {
-		logger.Info("handed pending transactions over to a peer", "count", count)
-	}
-}
-
-// Close releases the log. It follows HandOver and the end of Run.
-func (p *Pool) Close() error { return p.ledger.log.Close() }

@@ -42,6 +42,8 @@ type item struct {
 	addedAt int64
 	// isDelivered is set once a batch has brought the transaction, so that other nodes have it too.
 	isDelivered, isRemoved bool
+	// wasSaved is set for another origin's transaction from before an orderly stop.
+	wasSaved bool
 	nonceFields
 	streamFields
 }
@@ -236,6 +238,9 @@ func (l *ledger) findExpiry(pending *item) (reason DropReason, detail string) {
 // finishBlock follows all removals. It resets each index into items.
 func (l *ledger) finishBlock(state *chain.State, isCurrent bool) {
 	l.items = slices.DeleteFunc(l.items, func(pending *item) bool {
+		if pending.wasSaved && l.getAge(pending) >= savedDelayBlocks {
+			pending.isDelivered = true
+		}
 		if isCurrent && !pending.isRemoved && l.getAge(pending) == sharedBlocks {
 			pending.transaction = bytes.Clone(pending.transaction)
 		}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,7 +38,7 @@ type releasedRecord struct {
 // LoadLog returns the distinct transactions that earlier runs have saved, in order. It moves those of release 0.3.0
 // into log, and then deletes their file. A repetition after a crash adds nothing. It precedes every other use of log.
 func LoadLog(
-	log *streamlog.Log, fileSystem vfs.FS, dataDirectory string, logger *slog.Logger,
+	log *streamlog.Log, lock sync.Locker, fileSystem vfs.FS, dataDirectory string, logger *slog.Logger,
 ) (records []streamlog.Record, err error) {
 	reportDamage := func(path string, ignoredBytes int) {
 		if ignoredBytes > 0 {
@@ -74,7 +75,10 @@ func LoadLog(
 			records, isLoaded[string(record.Transaction)] = append(records, record.Record), true
 		}
 	}
-	if err := log.StartCommit().Wait(context.Background()); err != nil {
+	lock.Lock()
+	commit := log.StartCommit()
+	lock.Unlock()
+	if err := commit.Wait(context.Background()); err != nil {
 		return nil, fmt.Errorf("migrate pending transactions: %w", err)
 	}
 	return records, fileSystem.Remove(path)

@@ -30,7 +30,7 @@ type NonceApplication interface {
 
 // nonceFields are those of an item in a noncePool.
 type nonceFields struct {
-	// source is the lane that has first delivered an unverified item. isRepeated is set after a further delivery.
+	// source is the lane that has first delivered an unverified item, or nil. isRepeated is set after a further delivery.
 	source     *batch.LaneID
 	isRepeated bool
 	// account is set once the item is indexed, and so are the fields below.
@@ -57,6 +57,8 @@ type noncePool struct {
 	application NonceApplication
 	// verifyMutex is held while the delivered items are verified, and is taken before the ledger's.
 	verifyMutex sync.Mutex
+	// checkSlot admits one client's check at a time, so a flood of submissions takes at most one core.
+	checkSlot chan struct{}
 
 	accounts map[fastpath.Sender]*account
 	// The first verifiedCount items need no verification, and the first indexedCount no index.
@@ -70,7 +72,9 @@ type noncePool struct {
 }
 
 func newNoncePool(items *ledger, application NonceApplication) *noncePool {
-	return &noncePool{ledger: items, application: application, accounts: map[fastpath.Sender]*account{}}
+	return &noncePool{
+		ledger: items, application: application, checkSlot: make(chan struct{}, 1), accounts: map[fastpath.Sender]*account{},
+	}
 }
 
 func (*noncePool) lockForCommit() (unlock func()) { return func() {} }
@@ -82,8 +86,6 @@ func (n *noncePool) checkTransaction(ctx context.Context, transaction []byte) Re
 // processItems leaves the processor to a node that catches up: blocks bring it the same transactions.
 func (n *noncePool) processItems(_ context.Context, isProposer bool) {
 	if !n.options.IsCurrent() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
 		n.receiveDeliveries()
 		return
 	}
@@ -101,8 +103,9 @@ func (n *noncePool) indexAllItems() {
 	n.indexItems(0)
 }
 
-// receiveDeliveries requires the mutex.
 func (n *noncePool) receiveDeliveries() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	count := 0
 	for _, delivered := range n.link.takeDeliveries() {
 		source, hashes := new(delivered.lane), delivered.hashes
@@ -121,7 +124,7 @@ func (n *noncePool) receiveDeliveries() {
 		}
 		count += len(delivered.hashes)
 	}
-	virtual.Charge(virtual.HashedTransaction, count)
+	virtual.Charge(virtual.PooledTransaction, count)
 }
 
 // findObsolete spares a late entry the verification of what has committed. It returns nil for any other entry.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -17,6 +18,8 @@ import (
 )
 
 const (
+	// checkBatchSize is large enough for batch verification, and holds checkSlot for about 10 ms.
+	checkBatchSize = 512
 	// maxNonceGap bounds how far a client's nonce may be above its first absent one. It allows for requests that
 	// overtake each other.
 	maxNonceGap = 64
@@ -28,7 +31,21 @@ const (
 
 var admittedResponse = &abcitypes.ResponseCheckTx{}
 
-func (n *noncePool) admitTransactions(_ context.Context, transactions [][]byte, minPrice lane.Price) []Result {
+func (n *noncePool) admitTransactions(ctx context.Context, transactions [][]byte, minPrice lane.Price) []Result {
+	results := make([]Result, 0, len(transactions))
+	for part := range slices.Chunk(transactions, checkBatchSize) {
+		select {
+		case n.checkSlot <- struct{}{}:
+			results = append(results, n.admitBatch(part, minPrice)...)
+			<-n.checkSlot
+		case <-ctx.Done():
+			results = append(results, repeatError(ctx.Err(), len(part))...)
+		}
+	}
+	return results
+}
+
+func (n *noncePool) admitBatch(transactions [][]byte, minPrice lane.Price) []Result {
 	results, hashes := make([]Result, len(transactions)), hashTransactions(transactions)
 	var unchecked [][]byte
 	var indexes []int
@@ -46,7 +63,7 @@ func (n *noncePool) admitTransactions(_ context.Context, transactions [][]byte, 
 	n.mutex.Unlock()
 
 	admissions, isIndexed := n.application.CheckTransactions(unchecked), false
-	virtual.Charge(virtual.CheckedTransaction, len(unchecked))
+	virtual.Charge(virtual.AcceptedTransaction, len(unchecked))
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

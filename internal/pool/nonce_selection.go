@@ -25,7 +25,7 @@ func (n *noncePool) reapItems(maxBytes int) (transactions [][]byte, hashes []cha
 // exceed that, so that a large one is never skipped. They are in order of arrival, which keeps a batch's transactions
 // together in a proposal, except that each sender's are in nonce order. It takes linear time.
 func (n *noncePool) selectItems(maxBytes int) (selected []*item) {
-	virtual.Charge(virtual.HashedTransaction, len(n.items))
+	virtual.Charge(virtual.PooledTransaction, len(n.items))
 	minRank, remainingBytes := findMinRank(n.markCandidates(), maxBytes)
 	for _, arrived := range n.items {
 		if !arrived.isCandidate {

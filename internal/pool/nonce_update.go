@@ -27,9 +27,9 @@ func (n *noncePool) skipBlocks(state *chain.State) {
 // applyBlock keeps a transaction whose nonce the block has not used, for example because the proposer put it before its
 // predecessor.
 func (n *noncePool) applyBlock(state *chain.State, block Block, isCurrent bool) {
+	n.receiveDeliveries()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.receiveDeliveries()
 	n.startBlock(state, isCurrent)
 	blockBytes := 0
 	for index, hash := range block.Hashes {
@@ -91,7 +91,7 @@ func (n *noncePool) dropWithSuccessors(dropped *item, reason DropReason, detail 
 // advanceAccounts applies the new state. It rechecks a sender's next item if it is local, or if the balance may have
 // changed: the sender has used a nonce, or could not pay before.
 func (n *noncePool) advanceAccounts() {
-	virtual.Charge(virtual.HashedTransaction, len(n.accounts))
+	virtual.Charge(virtual.PooledTransaction, len(n.accounts))
 	senders := slices.Collect(maps.Keys(n.accounts))
 	var heads []*item
 	var transactions [][]byte

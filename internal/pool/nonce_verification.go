@@ -18,9 +18,7 @@ const verifyBatchSize = 4096
 func (n *noncePool) verifyItems() {
 	n.verifyMutex.Lock()
 	defer n.verifyMutex.Unlock()
-	n.mutex.Lock()
 	n.receiveDeliveries()
-	n.mutex.Unlock()
 	for {
 		taken, transactions := n.listUnverified()
 		if len(taken) == 0 {
@@ -59,7 +57,9 @@ func (n *noncePool) applyVerdicts(checked []*item, verdicts []bool) {
 			next.isVerified, next.source = true, nil
 		} else if !next.isRemoved {
 			n.removeItem(next)
-			n.rejectLane(*next.source)
+			if next.source != nil {
+				n.rejectLane(*next.source)
+			}
 		}
 	}
 }
@@ -68,7 +68,7 @@ func (n *noncePool) applyVerdicts(checked []*item, verdicts []bool) {
 func (n *noncePool) rejectLane(faulty batch.LaneID) {
 	n.link.reportForgery(faulty)
 	for _, pending := range n.items[n.verifiedCount:] {
-		if !pending.isRemoved && !pending.isVerified && !pending.isRepeated && pending.local == nil &&
+		if !pending.isRemoved && !pending.isVerified && !pending.isRepeated && pending.source != nil &&
 			*pending.source == faulty {
 			n.removeItem(pending)
 		}

@@ -8,7 +8,6 @@ package pool
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,10 +21,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/pool/replay"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const (
-	hashChannel p2p.Channel = 7
+	hashChannel p2p.Channel = 18
 	// Delivered transactions gather for workPause, since signatures are cheaper in large batches. A node that is
 	// among the next preparedProposerCount proposers leaves less for its block.
 	workPause             = 200 * time.Millisecond
@@ -79,6 +79,8 @@ type Block struct {
 
 // policy is what differs between the kinds of application. Its methods take the ledger's mutex themselves.
 type policy interface {
+	// receiveDeliveries adds the items that the lanes have delivered.
+	receiveDeliveries()
 	// processItems does the background work on what the lanes have delivered.
 	processItems(ctx context.Context, isProposer bool)
 	checkEntries(entries []lane.Entry) []lane.Verdict
@@ -103,16 +105,16 @@ type Pool struct {
 	// state is nil before the first SkipTo.
 	state atomic.Pointer[chain.State]
 	round atomic.Int32
-	// checkSlot admits one client's check at a time, so a flood of submissions takes at most one core.
-	checkSlot    chan struct{}
+	// peerRecords wait for the first SkipTo.
+	peerRecords  []streamlog.Record
 	waitingCount atomic.Int64
 	resumeMutex  sync.Mutex
 }
 
 // Open loads the transactions that earlier runs have saved. They precede every new one.
-func Open(options Options, network Network) (*Pool, error) {
+func Open(options Options, network Network) (_ *Pool, err error) {
 	link := newLaneLink(network)
-	p := &Pool{ledger: newLedger(options, link), checkSlot: make(chan struct{}, 1)}
+	p := &Pool{ledger: newLedger(options, link)}
 	historyOptions := replay.Options{
 		Blocks: options.Blocks, Host: network.Host, Logger: options.Logger,
 		Send: func(peer p2p.ID, payload []byte) bool {
@@ -129,6 +131,9 @@ func Open(options Options, network Network) (*Pool, error) {
 	network.Host.Register(hashChannel, hashLimits, p.ledger.history.HandleMessage)
 	link.checkEntries = p.policy.checkEntries
 	link.service = network.NewLanes(link)
+	if p.peerRecords, err = p.ledger.loadPeerRecords(); err != nil {
+		return nil, err
+	}
 	return p, p.ledger.loadItems()
 }
 
@@ -184,6 +189,8 @@ func (p *Pool) Update(state *chain.State, block Block) {
 // SkipTo is Update for a state whose blocks Update has not seen: the first one, and that of a snapshot.
 func (p *Pool) SkipTo(state *chain.State) {
 	p.policy.skipBlocks(state)
+	p.ledger.addPeerItems(p.peerRecords)
+	p.peerRecords = nil
 	p.publishState(state)
 }
 
@@ -228,7 +235,7 @@ func (p *Pool) Size() (count int, bytes int64) {
 func (p *Pool) List(limit int) (transactions [][]byte) {
 	p.ledger.mutex.Lock()
 	defer p.ledger.mutex.Unlock()
-	for pending := range slices.Values(p.ledger.items) {
+	for _, pending := range p.ledger.items {
 		if len(transactions) >= limit {
 			break
 		}

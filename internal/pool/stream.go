@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane"
@@ -20,12 +22,12 @@ var receiverLimits = stream.Limits{MaxWaitingBytes: 64 << 20, MaxReleasedCount: 
 
 // streamFields are those of an item in a streamPool.
 type streamFields struct {
-	// gas is the GasWanted of the last check.
-	gas int64
+	// checkedFor is the height of the block that followed the last check, or zero. gas is that check's GasWanted.
+	checkedFor, gas int64
 	// refusalCount is the number of consecutive checks that have refused the item.
 	refusalCount uint8
-	// wasChecked is set by the first check. isPassed is set once a block has taken a later item.
-	wasChecked, isPassed bool
+	// isPassed is set once a block has taken a later item.
+	isPassed bool
 }
 
 // receivedEntry is what an entry holds that no block up to height does.
@@ -46,14 +48,20 @@ type streamPool struct {
 	receiveMutex sync.Mutex
 	receiver     *stream.Receiver[receivedEntry]
 	checkState
-	maxBlockGas int64
+	// releasedCount is the number of items that deliveries have added.
+	releasedCount atomic.Int64
+	maxBlockGas   int64
 	// emptyBlockCount is the number of consecutive blocks that took no item.
-	emptyBlockCount int
-	isCongested     bool
+	emptyBlockCount    int
+	isCongested        bool
+	propagationTimeout time.Duration
 }
 
 func newStreamPool(items *ledger) *streamPool {
-	return &streamPool{ledger: items, receiver: stream.NewReceiver[receivedEntry](receiverLimits)}
+	return &streamPool{
+		ledger: items, receiver: stream.NewReceiver[receivedEntry](receiverLimits),
+		propagationTimeout: defaultPropagationTimeout,
+	}
 }
 
 // processItems asks the application only at an origin, at the next proposers, and to find what to evict.
@@ -78,7 +86,7 @@ func (s *streamPool) receiveDeliveries() {
 	s.receiveMutex.Lock()
 	defer s.receiveMutex.Unlock()
 	for _, delivered := range s.link.takeDeliveries() {
-		virtual.Charge(virtual.HashedTransaction, len(delivered.hashes))
+		virtual.Charge(virtual.PooledTransaction, len(delivered.hashes))
 		for _, entry := range delivered.entries {
 			count := len(entry.Transactions)
 			s.receiveEntry(entry, receivedEntry{entry.Transactions, delivered.hashes[:count], entry.Height})
@@ -110,6 +118,7 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 			known := s.byHash[hash]
 			if known == nil {
 				known = s.addItem(next.transactions[index], hash)
+				s.releasedCount.Add(1)
 			} else if known.local == nil {
 				known.addedAt = s.clock // Its origin's clock may be behind.
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -24,6 +25,10 @@ const (
 	retryIntervalBlocks = 16
 	// resumedGraceBlocks is how long an origin keeps a refused item that was suspended, as its predecessors may be.
 	resumedGraceBlocks = 20
+	// An accepted transaction reaches the other nodes within defaultPropagationTimeout. The pause between two
+	// checks of a submission doubles from minRetryPause.
+	defaultPropagationTimeout = 600 * time.Millisecond
+	minRetryPause             = 10 * time.Millisecond
 )
 
 // checkState mirrors the state that an application builds up in CheckTx and resets in Commit. As in CometBFT, the
@@ -73,7 +78,7 @@ func (s *streamPool) checkNextItem(ctx context.Context) (hasChecked bool, err er
 		return false, nil
 	}
 	transaction, kind, height := next.transaction, abcitypes.CheckTxType_New, s.height
-	if next.wasChecked && next.refusalCount == 0 {
+	if next.checkedFor != 0 && next.refusalCount == 0 {
 		kind = abcitypes.CheckTxType_Recheck
 	}
 	s.mutex.Unlock()
@@ -92,7 +97,7 @@ func (s *streamPool) findUncheckedItem() *item {
 		s.retriedAt = s.clock
 	}
 	for ; s.checkedCount < len(s.items); s.checkedCount++ {
-		if next := s.items[s.checkedCount]; !next.isRemoved &&
+		if next := s.items[s.checkedCount]; !next.isRemoved && next.checkedFor <= s.height &&
 			(next.refusalCount < promptRetryCount || next.local != nil || s.retriedAt == s.clock) {
 			return next
 		}
@@ -101,7 +106,7 @@ func (s *streamPool) findUncheckedItem() *item {
 }
 
 func (s *streamPool) applyCheck(checked *item, response *abcitypes.ResponseCheckTx) {
-	if checked.wasChecked = true; response.IsOK() {
+	if checked.checkedFor = s.height + 1; response.IsOK() {
 		checked.refusalCount, checked.gas = 0, max(0, response.GasWanted)
 		return
 	}
@@ -162,13 +167,30 @@ func (s *streamPool) checkTransaction(ctx context.Context, transaction []byte) R
 	return callCheckTx(ctx, s.options.Application, transaction, abcitypes.CheckTxType_New)
 }
 
+// admitTransactions checks a refused transaction again if others arrive within propagationTimeout of the call. Behind a
+// load balancer, another node may just have accepted its predecessor.
 func (s *streamPool) admitTransactions(ctx context.Context, transactions [][]byte, minPrice lane.Price) []Result {
+	deadline, results := time.Now().Add(s.propagationTimeout), make([]Result, len(transactions))
 	s.receiveDeliveries()
-	results := make([]Result, len(transactions))
 	for index, transaction := range transactions {
-		results[index] = s.admitTransaction(ctx, transaction, minPrice > 0)
+		for pause, isDue := minRetryPause, true; isDue; {
+			releasedCount := s.releasedCount.Load()
+			results[index] = s.admitTransaction(ctx, transaction, minPrice > 0)
+			isDue = false
+			for !isDue && results[index].Err == nil && results[index].Response.IsErr() && s.mayWait(deadline) &&
+				platform.Sleep(ctx, min(pause, time.Until(deadline))) {
+				s.receiveDeliveries()
+				if isDue = s.releasedCount.Load() != releasedCount; isDue {
+					pause *= 2
+				}
+			}
+		}
 	}
 	return results
+}
+
+func (s *streamPool) mayWait(deadline time.Time) bool {
+	return time.Now().Before(deadline) && len(s.link.network.Host.Peers()) > 0
 }
 
 // admitTransaction applies the pool's limits first, because CheckTx advances the application's check state.

@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	// checkBatchSize is large enough for batch verification, and holds checkSlot for about 10 ms.
-	checkBatchSize = 512
-	// maxWaitingTransactions bounds the submissions that wait for checkSlot.
+	// maxWaitingTransactions bounds the submissions that wait for their check.
 	maxWaitingTransactions = 20_000
 	// writeTimeout bounds the wait for a disk that hangs.
 	writeTimeout = 10 * time.Second
@@ -40,17 +38,7 @@ func (p *Pool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result 
 	if err != nil {
 		return repeatError(err, len(transactions))
 	}
-	results := make([]Result, 0, len(transactions))
-	for part := range slices.Chunk(transactions, checkBatchSize) {
-		select {
-		case p.checkSlot <- struct{}{}:
-			results = append(results, p.policy.admitTransactions(ctx, part, minPrice)...)
-			<-p.checkSlot
-		case <-ctx.Done():
-			results = append(results, repeatError(ctx.Err(), len(part))...)
-		}
-	}
-	return results
+	return p.policy.admitTransactions(ctx, transactions, minPrice)
 }
 
 // Replicate returns once all transactions that were admitted so far are on this node's disk, and at a node in another

@@ -1,7 +1,6 @@
 package meshnet
 
 import (
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/lane/tree"
@@ -17,6 +16,6 @@ func (n *Network) OpenPool(options pool.Options) (*pool.Pool, error) {
 				return tree.New(n.loop.Mesh, listener)
 			})
 		},
-		OnBatch: func(batch.Reference, [][]byte, []chain.Hash) {},
+		OnBatch: n.blocks.protocol.AddBatch,
 	})
 }

@@ -33,6 +33,8 @@ var workKinds = [WorkKindCount]workKind{
 	Handshake:           {"handshake", 600_000},
 	MeshEvent:           {"mesh_event", 4_000},
 	LaneEntry:           {"lane_entry", 2_000},
+	PooledTransaction:   {"pooled_transaction", 600},
+	AcceptedTransaction: {"accepted_transaction", 3_000},
 }
 
 type workKind struct {

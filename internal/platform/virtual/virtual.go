@@ -43,6 +43,10 @@ const (
 	MeshEvent
 	// LaneEntry is the decoding and ordering of one stream entry, without its hash.
 	LaneEntry
+	// PooledTransaction is the insertion and the removal of a transaction in a pool, or its
+	// selection for a block. AcceptedTransaction is what its origin adds: the account, the log and the stream.
+	PooledTransaction
+	AcceptedTransaction
 	// WorkKindCount is the number of units above.
 	WorkKindCount
 )

@@ -1,0 +1,313 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
+
+// sequenceApplication accepts consecutive numbers, as a Cosmos SDK application does for one account.
+type sequenceApplication struct{ checkedSequence, committedSequence, refusalCount atomic.Int64 }
+
+func (a *sequenceApplication) CheckTx(
+	_ context.Context, request *abcitypes.RequestCheckTx,
+) (*abcitypes.ResponseCheckTx, error) {
+	sequence, err := strconv.ParseInt(string(request.Tx), 10, 64)
+	if !a.checkedSequence.CompareAndSwap(sequence, sequence+1) {
+		a.refusalCount.Add(1)
+		return &abcitypes.ResponseCheckTx{Code: 32}, err
+	}
+	return &abcitypes.ResponseCheckTx{}, err
+}
+
+func openPlainNode(t *testing.T) (*testNode, *plainApplication) {
+	application := &plainApplication{}
+	return openNode(t, newOptions(application)), application
+}
+
+func TestRefusedTransactionBreaksNoLink(t *testing.T) {
+	origin, _ := openPlainNode(t)
+	proposer, application := openPlainNode(t)
+	application.refusedPrefix.Store("b")
+	entries := origin.acceptAll("a", "b", "c")
+	proposer.deliverEntries(entries[2], entries[1])
+	proposer.requireReap()
+	proposer.deliverEntries(entries[0])
+	proposer.requireReap("a", "c")
+	for range promptRetryCount {
+		proposer.commitBlock()
+		proposer.requireReap("a", "c")
+	}
+	application.refusedPrefix.Store("none")
+	proposer.commitEmptyBlocks(retryIntervalBlocks)
+	proposer.requireReap("a", "b", "c")
+}
+
+func TestOnlyOriginsAndProposersAskTheApplication(t *testing.T) {
+	node, application := openPlainNode(t)
+	node.deliverTexts(1, "a", "b")
+	node.runWork()
+	node.commitBlock("a")
+	node.runWork()
+	require.Zero(t, application.checkCount.Load())
+	node.policy.processItems(t.Context(), true)
+	require.EqualValues(t, 1, application.checkCount.Load())
+}
+
+func TestSharedTransactionReleasesNoSuccessor(t *testing.T) {
+	origin, _ := openPlainNode(t)
+	proposer, _ := openPlainNode(t)
+	entries := origin.acceptAll("a", "shared", "c")
+	proposer.deliverTexts(1, "shared")
+	proposer.deliverEntries(entries[1:]...)
+	proposer.requireReap("shared")
+	proposer.commitBlock("shared")
+	proposer.requireReap()
+	proposer.deliverEntries(entries[0])
+	proposer.requireReap("a", "c")
+}
+
+func TestJoiningNodeProposesOnceWhatItMissedHasCommitted(t *testing.T) {
+	origin, _ := openPlainNode(t)
+	joiner, _ := openPlainNode(t)
+	origin.acceptAll("missed")
+	joiner.deliverEntries(origin.acceptAll("b")...)
+	joiner.requireReap()
+	origin.commitBlock("missed")
+	joiner.commitBlock("missed")
+	joiner.deliverEntries(origin.acceptAll("c")...)
+	joiner.requireReap("b", "c")
+}
+
+func TestCommittedTransactionIsNeverPendingAgain(t *testing.T) {
+	origin, _ := openPlainNode(t)
+	node, _ := openPlainNode(t)
+	entries := origin.acceptAll("late", "waiting", "new")
+	node.deliverEntries(entries[1])
+	node.requireReap()
+	node.commitBlock("late", "waiting")
+	node.deliverEntries(entries[0], entries[2])
+	node.requireReap("new")
+	require.ErrorIs(t, node.submitText("late").Err, ErrCommitted)
+
+	// The node lacks block 2, which may hold an entry of height 1.
+	node.getBlocks().AddBlock(3)
+	node.SkipTo(newState(3))
+	node.deliverEntries(toLaneEntries(stream.Entry{Height: 1, Transactions: toBytes("unknown")})...)
+	node.deliverTexts(1, "current")
+	node.requireReap("current")
+	require.ErrorIs(t, node.submitText("other").Err, ErrMissingBlocks)
+}
+
+func TestOriginDropsWhatItsRecheckRefuses(t *testing.T) {
+	node, application := openPlainNode(t)
+	node.acceptAll("a", "b", "c")
+	application.refusedPrefix.Store("b")
+	node.commitBlock("a")
+	node.runWork()
+	node.requireDropped("b", DropInvalid)
+	node.requireReap("c")
+}
+
+func TestGasLimitBoundsBlocksAndTransactions(t *testing.T) {
+	node, _ := openPlainNode(t)
+	node.policy.(*streamPool).maxBlockGas = 5
+	node.deliverTexts(1, "eeeeee")
+	node.acceptAll("aa", "bbb", "c")
+	node.requireReap("aa", "bbb")
+	require.ErrorIs(t, node.submitText("dddddd").Err, ErrTooLarge)
+}
+
+func TestLargestTransactionIsProposed(t *testing.T) {
+	options := newOptions(&plainApplication{})
+	options.MaxTransactionBytes = stream.MaxTransactionBytes
+	node := openNode(t, options)
+	node.acceptAll("small", strings.Repeat("x", stream.MaxTransactionBytes), "later")
+	require.Len(t, node.reapTexts(700_000), 2)
+	require.ErrorIs(t, node.submitText(strings.Repeat("x", stream.MaxTransactionBytes+1)).Err, ErrTooLarge)
+}
+
+func TestOnlyABacklogThatBlocksTakeInOrderIsCongestion(t *testing.T) {
+	for name, listBlock := range map[string]func(backlog []string, index int) []string{
+		"slow":    func(backlog []string, index int) []string { return backlog[index : index+1] },
+		"omitted": func([]string, int) []string { return nil },
+		"passed":  func(_ []string, index int) []string { return []string{fmt.Sprint("other", index)} },
+	} {
+		node, _ := openPlainNode(t)
+		var backlog []string
+		for index := range 100 {
+			backlog = append(backlog, padText(1000, index))
+		}
+		node.acceptAll(backlog...)
+		for index := range overdueBlocks {
+			node.deliverTexts(1, fmt.Sprint("other", index))
+			node.runWork()
+			node.commitBlock(listBlock(backlog, index)...)
+		}
+		if err := node.submitText("new").Err; name == "slow" {
+			require.ErrorIs(t, err, ErrCongested)
+		} else {
+			require.NoError(t, err, name)
+		}
+	}
+}
+
+func TestConsecutiveSequencesAreAcceptedAcrossCommits(t *testing.T) {
+	node := openNode(t, newOptions(&sequenceApplication{}))
+	var committer sync.WaitGroup
+	defer committer.Wait()
+	commitSignal := make(chan struct{}, 1)
+	defer close(commitSignal)
+	committer.Go(func() {
+		for range commitSignal {
+			node.echoEntries()
+			node.commitBlock(node.reapTexts(128)...)
+		}
+	})
+	for sequence := range 500 {
+		if node.submitAll(strconv.Itoa(sequence)); sequence%10 == 0 {
+			commitSignal <- struct{}{}
+		}
+	}
+}
+
+func TestCheckOfPendingTransactionDoesNotDropIt(t *testing.T) {
+	node := openNode(t, newOptions(&sequenceApplication{}))
+	node.acceptAll("0")
+	node.commitBlock()
+	require.NoError(t, node.CheckTransaction(t.Context(), []byte("0")).Err)
+	node.acceptAll("1")
+	node.requireReap("0", "1")
+}
+
+func TestConsecutiveSequencesAreAcceptedBehindALoadBalancer(t *testing.T) {
+	hosts, application := p2ptest.NewHosts(t, 2), &sequenceApplication{}
+	first := openNodeOnHost(t, newOptions(&sequenceApplication{}), hosts[0])
+	second := openNodeOnHost(t, newOptions(application), hosts[1])
+	p2ptest.Start(t, hosts...)
+	second.deliverEntries(first.acceptAll("0")...)
+	first.deliverEntries(second.acceptAll("1")...)
+
+	// The predecessor arrives only after the application has refused its successor.
+	entries, result := first.acceptAll("2"), make(chan Result)
+	second.policy.(*streamPool).propagationTimeout = time.Minute
+	go func() { result <- second.submitText("3") }()
+	require.Eventually(t, func() bool { return application.refusalCount.Load() > 0 }, time.Minute, time.Millisecond)
+	second.deliverEntries(entries...)
+	require.True(t, (<-result).IsPending())
+	first.deliverEntries(second.takeEntries()...)
+	first.requireReap("0", "1", "2", "3")
+	require.EqualValues(t, 32, first.submitText("9").Response.Code)
+}
+
+// orderSimulation has origins whose entries arrive late, twice or never, while nodes restart and skip blocks.
+type orderSimulation struct {
+	t         *testing.T
+	random    *rand.Rand
+	nodes     []*testNode
+	inFlight  [][]lane.Entry
+	accepted  [][]string
+	committed []string
+}
+
+func (s *orderSimulation) publishEntries(origin *testNode) {
+	entries := origin.echoEntries()
+	for index := range s.nodes {
+		s.inFlight[index] = append(s.inFlight[index], entries...)
+	}
+}
+
+func (s *orderSimulation) commitBlock(proposer *testNode, maxBytes int, hasSkips bool) {
+	block := proposer.reapTexts(int64(maxBytes))
+	s.committed = append(s.committed, block...)
+	for _, node := range s.nodes {
+		if height := node.state.Load().Height + 1; hasSkips && s.random.IntN(15) == 0 {
+			node.getBlocks().AddBlock(int(height), block...)
+			node.SkipTo(newState(height))
+		} else {
+			node.commitBlock(block...)
+		}
+	}
+}
+
+func (s *orderSimulation) runStep(step int) {
+	index := s.random.IntN(len(s.nodes))
+	switch node, choice := s.nodes[index], s.random.IntN(40); {
+	case choice < 8:
+		text := fmt.Sprint(index, "-", step)
+		node.submitAll(text)
+		s.publishEntries(node)
+		require.NoError(s.t, node.ledger.link.waitForAcceptance(s.t.Context(), node.ledger.link.getLastSequence()))
+		s.accepted[index] = append(s.accepted[index], text)
+	case choice < 33 && len(s.inFlight[index]) > 0:
+		position := s.random.IntN(len(s.inFlight[index]))
+		if s.random.IntN(20) > 0 {
+			node.deliverEntries(s.inFlight[index][position])
+		}
+		if s.random.IntN(10) > 0 {
+			s.inFlight[index] = slices.Delete(s.inFlight[index], position, position+1)
+		}
+	case choice >= 33 && choice < 39:
+		s.commitBlock(node, s.random.IntN(30), true)
+	case choice == 39:
+		s.restartNode(index)
+	}
+}
+
+func (s *orderSimulation) restartNode(index int) {
+	node := s.nodes[index]
+	if s.random.IntN(2) == 0 {
+		node.HandOver(newCanceledContext())
+	}
+	node.ledger.mutex.Lock()
+	commit := node.ledger.log.StartCommit()
+	node.ledger.mutex.Unlock()
+	require.NoError(s.t, commit.Wait(s.t.Context()))
+	s.nodes[index] = node.restartAfterPowerLoss()
+	s.nodes[index].runWork()
+	s.publishEntries(s.nodes[index])
+}
+
+func newCanceledContext() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+func TestRandomSchedulesCommitEachOriginsTransactionsOnceAndInOrder(t *testing.T) {
+	const nodeCount = 3
+	for seed := range uint64(30) {
+		simulation := &orderSimulation{
+			t: t, random: rand.New(rand.NewPCG(seed, 2)), inFlight: make([][]lane.Entry, nodeCount),
+			accepted: make([][]string, nodeCount),
+		}
+		for range nodeCount {
+			node, _ := openPlainNode(t)
+			simulation.nodes = append(simulation.nodes, node)
+		}
+		for step := range 300 {
+			simulation.runStep(step)
+		}
+		for index, accepted := range simulation.accepted {
+			simulation.restartNode(index)
+			simulation.commitBlock(simulation.nodes[index], 1<<20, false)
+			require.Equal(t, accepted, slices.DeleteFunc(slices.Clone(simulation.committed), func(text string) bool {
+				return !strings.HasPrefix(text, fmt.Sprint(index, "-"))
+			}), "seed=%d", seed)
+		}
+	}
+}
