@@ -19,3 +19,9 @@ func NewRotateKey(validator Address, consensusKey [32]byte, possessionProof [64]
 		Kind: transaction.KindRotateKey, Target: validator, ConsensusKey: consensusKey, PossessionProof: &possessionProof,
 	}
 }
+
+// NewVoteBlockSize votes for a max_block_bytes with the sender's validator, or with zero withdraws its vote. The size
+// applies once over two thirds of the power have voted for it.
+func NewVoteBlockSize(validator Address, maxBlockBytes uint64) Transaction {
+	return Transaction{Kind: transaction.KindVoteBlockSize, Target: validator, Amount: maxBlockBytes}
+}

@@ -33,7 +33,7 @@ func (s *state) executeBlock(
 	response.Events = s.events.takeEvents()
 	for index, encoded := range request.Txs {
 		code := staticCodes[index]
-		if len(encoded) > 1 && !s.isKindActive(transaction.Kind(encoded[1])) {
+		if s.Rules == chain.RulesV1 && len(encoded) > 1 && !s.isKindActive(transaction.Kind(encoded[1])) {
 			code = transaction.CodeMalformed
 		} else if code == transaction.CodeOK {
 			code = s.executeTransaction(encoded)
@@ -47,11 +47,15 @@ func (s *state) executeBlock(
 	response.Events = append(response.Events, s.events.takeEvents()...)
 	s.updateExcessRecords(initialRecordCount)
 	response.ValidatorUpdates = s.updateValidatorSet(votes)
+	response.ConsensusParamUpdates = s.tallyBlockSizeVotes()
 	s.setResponseHash(response)
 	return response
 }
 
 func (s *state) isKindActive(kind transaction.Kind) bool {
+	if kind == transaction.KindVoteBlockSize {
+		return s.Rules >= chain.RulesV4
+	}
 	return s.Rules >= chain.RulesV2 || kind <= transaction.KindUnjail
 }
 
@@ -105,7 +109,7 @@ func (s *state) checkOperation(
 	sender Address, balance uint64, decoded *transaction.Transaction,
 ) (cost uint64, code uint32) {
 	spent := decoded.Amount
-	if decoded.Kind == transaction.KindUndelegate {
+	if decoded.Kind == transaction.KindUndelegate || decoded.Kind == transaction.KindVoteBlockSize {
 		spent = 0
 	}
 	if code := s.checkFee(sender, decoded); code != transaction.CodeOK {

@@ -161,6 +161,7 @@ func (s *state) newValidatorView(address Address, record validator) ValidatorVie
 		Tombstoned:            record.Tombstoned,
 		MissedBlockCount:      s.getMissedCount(address),
 	}
+	view.BlockSizeVote, _ = s.blockSizeVotes.Get(address)
 	if pending, isRotating := s.rotations.Get(address); isRotating {
 		view.NextKeyAddress = new(transaction.DeriveAddress(pending.NextKey))
 	}

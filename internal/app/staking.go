@@ -155,6 +155,8 @@ func (s *state) applyStaking(sender Address, decoded *transaction.Transaction) {
 		target.Owner = decoded.Owner
 	case transaction.KindRotateKey:
 		s.startRotation(key.Validator, &target, decoded.ConsensusKey)
+	case transaction.KindVoteBlockSize:
+		s.recordBlockSizeVote(key.Validator, int64(decoded.Amount))
 	case transaction.KindUnjail:
 		target.Jailed, target.JailedUntilHeight, s.isPowerStale = false, 0, true
 		if s.Rules >= chain.RulesV2 {

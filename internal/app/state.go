@@ -33,10 +33,14 @@ type state struct {
 	// offenses holds the validators that were first slashed under later rules.
 	offenses table.Typed[Address, offenseRecord]
 	deposits depositQueues
+	// blockSizeVotes holds the max_block_bytes for which each validator has voted.
+	blockSizeVotes table.Typed[Address, int64]
 
 	sums tableSums
 	// isPowerStale is set within a block that changed a stake or a jail status.
 	isPowerStale bool
+	// hasBlockSizeVote is set within a block that changed blockSizeVotes.
+	hasBlockSizeVote bool
 	// events holds those of the transaction or block phase being executed.
 	events eventList
 }
@@ -58,6 +62,7 @@ func newState(header stateHeader) *state {
 		pendingSlashes:  table.NewTyped[slashKey, pendingSlash](),
 		offenses:        table.NewTyped[Address, offenseRecord](),
 		deposits:        newDepositQueues(),
+		blockSizeVotes:  table.NewTyped[Address, int64](),
 	}
 }
 
@@ -71,7 +76,7 @@ func (s *state) listTables() []*table.Table {
 			s.pendingSlashes.Table)
 	}
 	if s.Rules >= chain.RulesV4 {
-		tables = append(tables, s.offenses.Table, s.deposits.entries.Table, s.deposits.ranges.Table)
+		tables = append(tables, s.offenses.Table, s.deposits.entries.Table, s.deposits.ranges.Table, s.blockSizeVotes.Table)
 	}
 	return append(tables, s.accounts)
 }

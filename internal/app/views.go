@@ -25,6 +25,8 @@ type ValidatorView struct {
 	JailedUntilHeight     int64   `json:"jailed_until_height,string"`
 	Tombstoned            bool    `json:"tombstoned"`
 	MissedBlockCount      int64   `json:"missed_block_count"`
+	// BlockSizeVote is the max_block_bytes for which the validator has voted, or zero.
+	BlockSizeVote int64 `json:"block_size_vote,omitempty"`
 	// NextKeyAddress is the address of the key that a pending rotation waits for.
 	NextKeyAddress *Address `json:"next_key_address,omitempty"`
 }

@@ -38,6 +38,12 @@ func DefaultParams() Params {
 	return Params{BlockIntervalMs: 1000, MaxBlockBytes: 2 << 20, MaxEvidenceAgeBlocks: 100_000}
 }
 
+// GetGenesisParams returns the part of p that a genesis file can state.
+func (p Params) GetGenesisParams() Params {
+	p.updated = nil
+	return p
+}
+
 // BlockInterval returns BlockIntervalMs as a duration.
 func (p Params) BlockInterval() time.Duration {
 	return time.Duration(p.BlockIntervalMs) * time.Millisecond

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,5 +39,18 @@ func newOwnerCommands() []*cobra.Command {
 		})
 	addRequiredFlag(rotateKey, &proofText, "proof",
 		"the output of 'haltsafe key prove' for the new key and the sender's address")
-	return []*cobra.Command{setCommission, setOwner, rotateKey}
+	var sizeText string
+	voteBlockSize := newOperationCommand("vote-block-size VALIDATOR...", "Vote for the chain's max_block_bytes",
+		exampleAddress+" --bytes 4194304", func(arguments []string) (client.Transaction, error) {
+			validator, addressErr := client.ParseAddress(arguments[0])
+			size, sizeErr := strconv.ParseUint(strings.TrimSpace(sizeText), 10, 64)
+			if sizeErr != nil {
+				sizeErr = fmt.Errorf("--bytes is %q, expected a number of bytes such as 4194304", sizeText)
+			}
+			vote := client.NewVoteBlockSize(validator, size)
+			return vote, errors.Join(addressErr, sizeErr, vote.Validate())
+		})
+	addRequiredFlag(voteBlockSize, &sizeText, "bytes",
+		"the size that applies once over two thirds of the power have voted for it, or 0 to withdraw the vote")
+	return []*cobra.Command{setCommission, setOwner, rotateKey, voteBlockSize}
 }

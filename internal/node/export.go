@@ -55,7 +55,7 @@ func ExportGenesis(
 			state.Height, trustedHeight)
 	}
 	genesis = chain.NewGenesis(chainID, state.LastBlockID.Timestamp().UTC().Truncate(time.Second))
-	genesis.Params = state.Params
+	genesis.Params = state.Params.GetGenesisParams()
 	options.AppHash = state.AppHash
 	return genesis, state.Height, n.application.(*app.Application).ExportGenesis(genesis, options)
 }

@@ -55,6 +55,7 @@ func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 		user.Start(name+"-signer", "haltsafe signer start --home "+name+"-signer/a")
 		user.Run(`rm -f owner.json; echo "$(haltsafe tx keygen --key-file owner.json)=90000000" >> balances.txt`)
 		user.Run(launch[0])
+		user.Run("cp owner.json $KEY-owner.json")
 	}
 	_, err := user.Try("CHAIN_ID=other-1; " + launch[1])
 	require.ErrorContains(t, err, "alice.entry: transaction is signed for another chain ID")
@@ -72,6 +73,11 @@ func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 	waitForBlocks(t, user)
 	killAlice()
 	waitForBlocks(t, user)
+	user.Run("haltsafe tx vote-block-size $GONE --bytes 8388608 --key-file bob-owner.json --node $RPC")
+	user.Export("VALIDATORS", user.Run("echo $VALIDATOR"))
+	user.Run(shell.ReadCodeBlocks(t, page, "Change the block size")[0])
+	readBlockSize := shell.ReadCodeBlocks(t, page, "Change the block size")[1]
+	shell.WaitUntil(t, "the block size changes", func() bool { return user.Run(readBlockSize) == "8388608" })
 	buyer := user.Run("haltsafe tx keygen --key-file buyer.json")
 	user.Export("NEW_OWNER", buyer)
 	user.Run(shell.ReadCodeBlocks(t, page, "Change the commission or owner")[0])
@@ -89,6 +95,7 @@ func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 	startNode(user, "next-node", 3, "--genesis next-genesis.json")
 	waitForBlocks(t, user)
 	require.EqualValues(t, 123, runQuery[client.Account](t, user, "account "+customer).Balance)
+	require.Equal(t, "8388608", user.Run(readBlockSize))
 	validators := user.Run("haltsafe query validators --node $RPC")
 	require.Regexp(t, `"alice" +50000000 +50 +7.5% `, validators)
 	require.Regexp(t, `"bob" +50000000 +0 +5% .*jailed`, validators)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
@@ -61,6 +62,8 @@ const (
 	KindSetCommission // Target (validator), CommissionBasisPoints
 	KindSetOwner      // Target (validator), Owner
 	KindRotateKey     // Target (validator), ConsensusKey, PossessionProof
+	// KindVoteBlockSize needs rules version 4. An Amount of zero withdraws the vote.
+	KindVoteBlockSize // Target (validator), Amount (max_block_bytes)
 )
 
 var bodySizes = [...]int{
@@ -73,9 +76,10 @@ var bodySizes = [...]int{
 	KindSetCommission:   AddressSize + 2,
 	KindSetOwner:        2 * AddressSize,
 	KindRotateKey:       AddressSize + 32 + ed25519.SignatureSize,
+	KindVoteBlockSize:   AddressSize + 8,
 }
 
-func (k Kind) isKnown() bool { return k >= KindTransfer && k <= KindRotateKey }
+func (k Kind) isKnown() bool { return k >= KindTransfer && k <= KindVoteBlockSize }
 
 // Domain binds a signature to one chain and to this format.
 type Domain [sha256.Size]byte
@@ -142,6 +146,10 @@ func (t *Transaction) Validate() error {
 	case t.CommissionBasisPoints > BasisPointsPerUnit:
 		return fmt.Errorf("%w: commission is %d basis points, limit %d", ErrMalformed, t.CommissionBasisPoints,
 			BasisPointsPerUnit)
+	case t.Kind == KindVoteBlockSize && t.Amount != 0 &&
+		(t.Amount < chain.MinBlockBytesLimit || t.Amount > chain.MaxBlockBytesLimit):
+		return fmt.Errorf("%w: max_block_bytes is %d, expected %d to %d, or 0 to withdraw a vote", ErrMalformed, t.Amount,
+			chain.MinBlockBytesLimit, chain.MaxBlockBytesLimit)
 	case t.Kind != KindCreateValidator:
 		return nil
 	}
