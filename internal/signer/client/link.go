@@ -180,14 +180,12 @@ func decodeFrames(
 				return nil, nil, err
 			}
 			clusters = append(clusters, cluster)
-		case transport.KindMessage:
-			message, err := protocol.DecodeReplicaFrame(frame.Payload)
+		default:
+			decoded, err := transport.DecodeReplicaMessages(frame)
 			if err != nil {
 				return nil, nil, err
 			}
-			messages = append(messages, message)
-		default:
-			return nil, nil, fmt.Errorf("frame has kind %d, which a node does not accept", frame.Kind)
+			messages = append(messages, decoded...)
 		}
 	}
 	return clusters, messages, nil

@@ -284,9 +284,7 @@ func (m *Multiplexer) sendFrames(connection *transport.Connection, frames ...*pr
 		}
 		frames = edited
 	}
-	for _, frame := range frames {
-		connection.Send(transport.KindMessage, frame.Encode())
-	}
+	transport.SendMessages(connection, frames...)
 }
 
 func (m *Multiplexer) deliverOutputs() {

@@ -19,6 +19,9 @@ type AttesterSet struct {
 	sets        [2]*chain.ValidatorSet
 	claims      *chain.ClaimTable
 	signatures  *signatureCache
+	valid       Memo[struct{}, []Entry]
+	// powers is by the offset of the validator set.
+	powers Memo[int, Powers]
 }
 
 // NewAttesterSet returns the attesters of the height after state. A node assembles evidence with it.
@@ -93,6 +96,10 @@ func (s *AttesterSet) DecodeBundle(bundle *proofpb.Bundle) []Entry {
 
 // SelectValid returns the entries that their authors have signed.
 func (s *AttesterSet) SelectValid(entries []Entry) []Entry {
+	return slices.Clone(s.valid.GetOrCompute(entries, struct{}{}, func() []Entry { return s.verifyEntries(entries) }))
+}
+
+func (s *AttesterSet) verifyEntries(entries []Entry) []Entry {
 	checks := make([]chain.SignatureCheck, len(entries))
 	for offset, entry := range entries {
 		set, index := s.sets[0], entry.AttesterIndex
@@ -133,21 +140,25 @@ func (s *AttesterSet) CountEntries(entries []Entry, offset int) Tally {
 	return tally
 }
 
+func (s *AttesterSet) sumPowers(entries []Entry, offset int) Powers {
+	return s.powers.GetOrCompute(entries, offset, func() Powers { return s.CountEntries(entries, offset).SumPowers() })
+}
+
 // JudgeHalt applies the thresholds in both validator sets. The first shows that the chain has not left the round after
 // the attested marks, and the second that it has not left round 0 of the next height.
 func (s *AttesterSet) JudgeHalt(entries []Entry) Verdict {
-	return min(s.JudgeLock(entries), s.CountEntries(entries, 1).SumPowers().GetVerdict())
+	return min(s.JudgeLock(entries), s.sumPowers(entries, 1).GetVerdict())
 }
 
 // JudgeLock applies the thresholds in the set of the height, because only its validators can have locked.
 func (s *AttesterSet) JudgeLock(entries []Entry) Verdict {
-	return s.CountEntries(entries, 0).SumPowers().GetVerdict()
+	return s.sumPowers(entries, 0).GetVerdict()
 }
 
 // JudgeQuorum requires more than 2/3 of both validator sets, in any state.
 func (s *AttesterSet) JudgeQuorum(entries []Entry) Verdict {
 	for offset, validators := range s.sets {
-		if !validators.HasQuorum(s.CountEntries(entries, offset).SumPowers().SumAttested()) {
+		if !validators.HasQuorum(s.sumPowers(entries, offset).SumAttested()) {
 			return Insufficient
 		}
 	}

@@ -1,8 +1,11 @@
 package proof
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
@@ -18,9 +21,49 @@ type evidence struct {
 	wire      proofpb.Evidence
 	attesters *AttesterSet
 	entries   []Entry
+	// verifyRound and verifyPolka return nil if wire lacks that certificate.
+	verifyRound, verifyPolka func() (*Certificate, error)
 }
 
+// An evidenceCache drops its oldest entry, and skips larger evidence. That of 2,000 validators has under 400 KiB.
+const (
+	maxCachedEvidenceCount = 4
+	maxCachedEvidenceBytes = 1 << 20
+)
+
+// evidenceCache decodes and verifies once what the keys of a cluster have in common. They mostly bring the same bytes.
+type evidenceCache struct {
+	mutex   sync.Mutex
+	entries []cachedEvidence
+}
+
+type cachedEvidence struct {
+	encoded []byte
+	parse   func() (*evidence, error)
+}
+
+// decodeEvidence returns a value that other keys may share, and that the caller must not change.
 func decodeEvidence(height *Height, encoded []byte) (*evidence, error) {
+	if len(encoded) > maxCachedEvidenceBytes {
+		return parseEvidence(height, encoded)
+	}
+	cache := height.evidence
+	cache.mutex.Lock()
+	index := slices.IndexFunc(cache.entries, func(known cachedEvidence) bool {
+		return bytes.Equal(known.encoded, encoded)
+	})
+	if index < 0 {
+		copied := slices.Clone(encoded)
+		added := cachedEvidence{copied, sync.OnceValues(func() (*evidence, error) { return parseEvidence(height, copied) })}
+		cache.entries = append(cache.entries[max(0, len(cache.entries)+1-maxCachedEvidenceCount):], added)
+		index = len(cache.entries) - 1
+	}
+	parse := cache.entries[index].parse
+	cache.mutex.Unlock()
+	return parse()
+}
+
+func parseEvidence(height *Height, encoded []byte) (*evidence, error) {
 	decoded := &evidence{attesters: &AttesterSet{
 		chainID: height.chainID, genesisHash: height.genesisHash, height: height.number, claims: height.claims,
 		sets: [2]*chain.ValidatorSet{height.validators, height.validators}, signatures: height.signatures,
@@ -47,6 +90,8 @@ func decodeEvidence(height *Height, encoded []byte) (*evidence, error) {
 			return nil, fmt.Errorf("the first %d attestations do not prove the next validator set", limit)
 		}
 	}
+	decoded.verifyRound = newCertificateVerifier(height, protocol.KindRound, decoded.wire.Round)
+	decoded.verifyPolka = newCertificateVerifier(height, protocol.KindPolka, decoded.wire.Polka)
 	return decoded, nil
 }
 
@@ -55,13 +100,14 @@ func (e *evidence) selectValid(counts func(Entry) bool) []Entry {
 	return e.attesters.SelectValid(SelectEntries(e.entries, counts))
 }
 
-// verifyOptionalCertificate returns nil if wire is nil.
-func verifyOptionalCertificate(
+func newCertificateVerifier(
 	height *Height, kind protocol.CertificateKind, wire *signerpb.Certificate,
-) (*Certificate, error) {
-	if wire == nil {
-		return nil, nil
-	}
-	rank := protocol.Rank{Height: height.number, Round: wire.Round}
-	return VerifyCertificate(height, protocol.Certificate{Kind: kind, Rank: rank, Encoded: wire.Encoded})
+) func() (*Certificate, error) {
+	return sync.OnceValues(func() (*Certificate, error) {
+		if wire == nil {
+			return nil, nil
+		}
+		rank := protocol.Rank{Height: height.number, Round: wire.Round}
+		return VerifyCertificate(height, protocol.Certificate{Kind: kind, Rank: rank, Encoded: wire.Encoded})
+	})
 }

@@ -52,7 +52,7 @@ func VerifyHalt(height *Height, requester Requester, encoded []byte) (*Halt, err
 	if err != nil {
 		return nil, err
 	}
-	opening, err := verifyOptionalCertificate(height, protocol.KindRound, decoded.wire.Round)
+	opening, err := decoded.verifyRound()
 	if err != nil {
 		return nil, err
 	}
@@ -85,9 +85,22 @@ func VerifyHalt(height *Height, requester Requester, encoded []byte) (*Halt, err
 // NewHaltFilter returns the test of whether an entry counts toward a halt proof for requester at or below round.
 func (s *AttesterSet) NewHaltFilter(requester Requester, round int32) func(Entry) bool {
 	findRequest := requester.newRequestFinder()
+	isBlocked := memoizeByPending(func(entry Entry) bool { return s.IsBlockedByPendingClaim(entry, requester) })
 	return func(entry Entry) bool {
-		return findRequest(entry.Source).hasNonce && s.IsAtOrBelow(entry, round) &&
-			!s.IsBlockedByPendingClaim(entry, requester)
+		return findRequest(entry.Source).hasNonce && s.IsAtOrBelow(entry, round) && !isBlocked(entry)
+	}
+}
+
+// memoizeByPending remembers the last result of test, which must depend only on the entry's pending claims. Most
+// entries of a bundle share one list, which has a claim for each key of a migration.
+func memoizeByPending(test func(Entry) bool) func(Entry) bool {
+	var last []protocol.PendingClaim
+	var result bool
+	return func(entry Entry) bool {
+		if len(entry.Pending) == 0 || len(entry.Pending) != len(last) || &entry.Pending[0] != &last[0] {
+			last, result = entry.Pending, test(entry)
+		}
+		return result
 	}
 }
 
@@ -141,10 +154,12 @@ type ownRequest struct {
 func (r Requester) newRequestFinder() func(*proofpb.Challenge) ownRequest {
 	requests := map[*proofpb.Challenge]ownRequest{}
 	return func(challenge *proofpb.Challenge) ownRequest {
-		if _, found := requests[challenge]; !found {
-			requests[challenge] = r.findRequest(challenge)
+		request, found := requests[challenge]
+		if !found {
+			request = r.findRequest(challenge)
+			requests[challenge] = request
 		}
-		return requests[challenge]
+		return request
 	}
 }
 

@@ -45,6 +45,7 @@ type Height struct {
 	provenClaims, claims *chain.ClaimTable
 	getKeys              func() map[chain.Address]chain.PublicKey
 	signatures           *signatureCache
+	evidence             *evidenceCache
 }
 
 // Number returns the height that is being decided.
@@ -100,7 +101,7 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 			return nil, fmt.Errorf("link in the proof of height %d: %w", wire.Height, err)
 		}
 	}
-	height := &Height{chainID: chainID, signatures: &signatureCache{}}
+	height := &Height{chainID: chainID, signatures: &signatureCache{}, evidence: &evidenceCache{}}
 	height.getKeys = sync.OnceValue(height.indexKeys)
 	if wire.Height == 1 {
 		err = height.verifyGenesis(wire, trusted)

@@ -31,7 +31,7 @@ func VerifyLock(height *Height, round int32, encoded []byte) (*Lock, error) {
 	if err != nil {
 		return nil, err
 	}
-	polka, err := verifyOptionalCertificate(height, protocol.KindPolka, decoded.wire.Polka)
+	polka, err := decoded.verifyPolka()
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,11 @@ import (
 )
 
 // decoder converts wire fields and keeps the first error.
-type decoder struct{ err error }
+type decoder struct {
+	err error
+	// batch is the one that holds the frame, or nil.
+	batch *signerpb.Batch
+}
 
 func (d *decoder) recordError(err error) {
 	if d.err == nil {
@@ -71,6 +75,7 @@ func (d *decoder) decodeProposition(wire *signerpb.Proposition) AcceptRequest {
 func (d *decoder) decodeCertificates(wire []*signerpb.Certificate) []Certificate {
 	var certificates []Certificate
 	for _, entry := range wire {
+		entry.Encoded = d.resolveProof(entry.Encoded)
 		certificate, err := CertificateFromProto(entry)
 		d.recordError(err)
 		certificates = append(certificates, certificate.Certificate)

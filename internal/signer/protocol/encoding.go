@@ -38,20 +38,25 @@ const (
 )
 
 // Encode returns the frame's wire form.
-func (f *NodeFrame) Encode() []byte {
+func (f *NodeFrame) Encode() []byte { return f.encodeWith(keepProof) }
+
+// encodeWith writes the result of share in place of each proof.
+func (f *NodeFrame) encodeWith(share func(proof []byte) []byte) []byte {
 	wire := &signerpb.NodeFrame{
 		Version:      FrameVersion,
 		Key:          uint64(f.Key),
 		Control:      encodeControl(f.Control),
-		Certificates: certificatesToProto(f.Certificates),
+		Certificates: shareCertificates(f.Certificates, share),
 	}
-	wire.HeightProofs = f.HeightProofs
+	for _, proof := range f.HeightProofs {
+		wire.HeightProofs = append(wire.HeightProofs, share(proof))
+	}
 	if f.Control != nil && f.Control.Challenge != nil {
-		wire.Challenge = f.Control.Challenge.Encoded
+		wire.Challenge = share(f.Control.Challenge.Encoded)
 	}
 	if e := f.Evidence; e != nil {
 		wire.Evidence = &signerpb.Evidence{
-			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded,
+			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: share(e.Encoded),
 		}
 	}
 	for index := range f.Requests {
@@ -64,7 +69,9 @@ func (f *NodeFrame) Encode() []byte {
 }
 
 // DecodeNodeFrame checks the structure of a frame. The result may alias encoded.
-func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
+func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) { return decodeNodeFrame(encoded, decoder{}) }
+
+func decodeNodeFrame(encoded []byte, decoder decoder) (*NodeFrame, error) {
 	var wire signerpb.NodeFrame
 	unmarshal := func(encoded []byte) error { return UnmarshalUntrusted(encoded, &wire, wire.UnmarshalVTUnsafe) }
 	if err := unmarshalVersioned(nodeFrameFormat, encoded, &wire, unmarshal); err != nil {
@@ -78,7 +85,6 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 		return nil, fmt.Errorf("node frame has %d requests and %d proofs, limits are %d and %d",
 			len(wire.Requests), proofCount, MaxFrameRequests, MaxFrameProofs)
 	}
-	var decoder decoder
 	frame := &NodeFrame{
 		Key: KeyID(
 			wire.Key,
@@ -86,13 +92,17 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 		Control:      decodeControl[NodeControl](&decoder, wire.Control),
 		Certificates: decoder.decodeCertificates(wire.Certificates),
 	}
-	frame.HeightProofs = wire.HeightProofs
+	for _, proof := range wire.HeightProofs {
+		frame.HeightProofs = append(frame.HeightProofs, decoder.resolveProof(proof))
+	}
 	if frame.Control != nil && frame.Control.Challenge != nil {
-		frame.Control.Challenge.Encoded = wire.Challenge
+		frame.Control.Challenge.Encoded = decoder.resolveProof(wire.Challenge)
 	}
 	if e := wire.Evidence; e != nil {
 		kind := EvidenceKind(decoder.decodeEnum("evidence kind", e.Kind, uint32(EvidenceStorage)))
-		frame.Evidence = &Evidence{Kind: kind, Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded}
+		frame.Evidence = &Evidence{
+			Kind: kind, Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: decoder.resolveProof(e.Encoded),
+		}
 	}
 	for _, request := range wire.Requests {
 		frame.Requests = append(frame.Requests, VoteRequest{
@@ -105,12 +115,14 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 }
 
 // Encode returns the frame's wire form.
-func (f *ReplicaFrame) Encode() []byte {
+func (f *ReplicaFrame) Encode() []byte { return f.encodeWith(keepProof) }
+
+func (f *ReplicaFrame) encodeWith(share func(proof []byte) []byte) []byte {
 	wire := &signerpb.ReplicaFrame{
 		Version:      FrameVersion,
 		Key:          uint64(f.Key),
 		Control:      encodeControl(f.Control),
-		Certificates: certificatesToProto(f.Certificates),
+		Certificates: shareCertificates(f.Certificates, share),
 	}
 	if vote := f.Vote; vote != nil {
 		wire.Vote = &signerpb.VoteReply{
@@ -129,11 +141,14 @@ func (f *ReplicaFrame) Encode() []byte {
 
 // DecodeReplicaFrame checks the structure of a frame. The result may alias encoded.
 func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
+	return decodeReplicaFrame(encoded, decoder{})
+}
+
+func decodeReplicaFrame(encoded []byte, decoder decoder) (*ReplicaFrame, error) {
 	var wire signerpb.ReplicaFrame
 	if err := unmarshalVersioned(replicaFrameFormat, encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
-	var decoder decoder
 	frame := &ReplicaFrame{
 		Key: KeyID(
 			wire.Key,
@@ -400,12 +415,4 @@ func CertificateFromProto(wire *signerpb.Certificate) (ChainCertificate, error) 
 		strings.Clone(wire.GetChainId()),
 		Certificate{kind, Rank{wire.GetHeight(), wire.GetRound()}, wire.GetEncoded()},
 	}, decoder.err
-}
-
-func certificatesToProto(certificates []Certificate) []*signerpb.Certificate {
-	var wire []*signerpb.Certificate
-	for _, certificate := range certificates {
-		wire = append(wire, ChainCertificate{Certificate: certificate}.ToProto())
-	}
-	return wire
 }

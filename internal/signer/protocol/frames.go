@@ -364,3 +364,8 @@ type Join struct {
 func (f *NodeFrame) IsRecovery() bool {
 	return f.Evidence != nil || f.Control != nil && f.Control.Challenge != nil
 }
+
+// IsVetoRequest reports whether the frame shows a replica the request of a possible clone. Its answer must not wait.
+func (f *NodeFrame) IsVetoRequest() bool {
+	return f.Evidence == nil && f.Control != nil && f.Control.Challenge != nil && f.Control.Challenge.VetoOnly
+}

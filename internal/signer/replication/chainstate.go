@@ -35,7 +35,7 @@ type chainState struct {
 	signBytes protocol.MessageCache[func() []byte]
 
 	// nodes are in the order of attachment. uploaders are those that send certificates unasked.
-	nodes, uploaders []*attachment
+	nodes, uploaders []*chainNode
 	// parkedKeys lists the keys with a request that waits for a certificate. uploadKeys are those that have been asked
 	// for one since the last upload, until nextUploadRequest.
 	parkedKeys, uploadKeys []*keyState

@@ -12,12 +12,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-const (
-	// MaxNodesPerKey bounds the connections that are attached to one key.
-	MaxNodesPerKey = 32
-	// uploaderCount nodes per chain upload certificates unasked. One key has at most half of them.
-	uploaderCount = 4
-)
+// MaxNodesPerKey bounds the connections that are attached to one key.
+const MaxNodesPerKey = 32
 
 var (
 	errDetached       = errors.New("connection is not attached")
@@ -35,6 +31,8 @@ type attachment struct {
 	// isNode is false for a client that follows no chain, such as a probe.
 	isNode, isStandby bool
 	report            *protocol.Report
+	// node is nil unless isNode is set.
+	node *chainNode
 	// height is that of the node's last request or report.
 	height int64
 }
@@ -118,9 +116,13 @@ func (r *Replica) setTrustError(key *keyState, err error) {
 
 // CloseConnection forgets a connection. Replies to it may still appear in the output.
 func (r *Replica) CloseConnection(connection ConnectionID) {
-	for _, node := range slices.Clone(r.connections[connection]) {
-		r.detachNode(node)
+	for _, node := range r.connections[connection] {
+		node.key.nodes = slices.DeleteFunc(node.key.nodes, node.isSame)
+		if node.node != nil {
+			r.removeChainNode(node.key.chain, node.node)
+		}
 	}
+	delete(r.connections, connection)
 }
 
 func (r *Replica) getAttachment(connection ConnectionID, frame *protocol.NodeFrame) (*attachment, error) {
@@ -155,8 +157,7 @@ func (r *Replica) attachNode(connection ConnectionID, key *keyState, hello *prot
 		if err := r.checkGenesis(key, hello.GenesisHash); err != nil {
 			return nil, err
 		}
-		key.chain.nodes = append(key.chain.nodes, node)
-		r.chooseUploaders(key.chain)
+		r.addChainNode(node)
 	}
 	key.nodes = append(key.nodes, node)
 	r.connections[connection] = append(r.connections[connection], node)
@@ -164,49 +165,21 @@ func (r *Replica) attachNode(connection ConnectionID, key *keyState, hello *prot
 	return node, nil
 }
 
+// detachNode ends one attachment of a connection that stays open.
 func (r *Replica) detachNode(node *attachment) {
-	isSame := func(other *attachment) bool { return other == node }
-	key := node.key
-	key.nodes = slices.DeleteFunc(key.nodes, isSame)
-	key.chain.nodes = slices.DeleteFunc(key.chain.nodes, isSame)
-	r.chooseUploaders(key.chain)
-	r.connections[node.connection] = slices.DeleteFunc(r.connections[node.connection], isSame)
+	node.key.nodes = slices.DeleteFunc(node.key.nodes, node.isSame)
+	if shared := node.node; shared != nil && len(shared.attachments) == 1 {
+		r.removeChainNode(node.key.chain, shared)
+	} else if shared != nil {
+		shared.attachments = slices.DeleteFunc(shared.attachments, node.isSame)
+	}
+	r.connections[node.connection] = slices.DeleteFunc(r.connections[node.connection], node.isSame)
 	if len(r.connections[node.connection]) == 0 {
 		delete(r.connections, node.connection)
 	}
 }
 
-func (r *Replica) chooseUploaders(state *chainState) {
-	previous := state.uploaders
-	state.uploaders = nil
-	counts := map[*keyState]int{}
-	for _, node := range state.nodes {
-		if len(state.uploaders) == uploaderCount {
-			break
-		}
-		if counts[node.key] < uploaderCount/2 {
-			counts[node.key]++
-			state.uploaders = append(state.uploaders, node)
-		}
-	}
-	// Most of the hundreds of nodes that connect at a start change no policy.
-	if len(state.nodes) > uploaderCount+1 && slices.Equal(previous, state.uploaders) {
-		return
-	}
-	for _, node := range slices.Concat(state.nodes[:min(len(state.nodes), uploaderCount)], state.uploaders) {
-		r.announceStatus(node.key)
-	}
-}
-
-func getUploadPolicy(node *attachment) protocol.UploadPolicy {
-	switch state := node.key.chain; {
-	case len(state.nodes) <= uploaderCount:
-		return protocol.UploadWithRequest
-	case slices.Contains(state.uploaders, node):
-		return protocol.UploadAhead
-	}
-	return protocol.UploadOnDemand
-}
+func (a *attachment) isSame(other *attachment) bool { return a == other }
 
 func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) error {
 	key, control := node.key, verified.frame.Control

@@ -2,6 +2,7 @@ package safety
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -15,6 +16,8 @@ const (
 	maxCarriedClaims = 1024
 	// carriedRequestHeights is the age of the requests in a retirement. One matters until its key's next claim.
 	carriedRequestHeights = 16
+	// maxSettledChallenges covers two challenges, each from a node and from both peers.
+	maxSettledChallenges = 6
 )
 
 // contestedTarget is compatible with no first claim: tags are odd.
@@ -31,6 +34,29 @@ type AttesterState struct {
 	unsaved []protocol.AttesterRecord
 	// carried caches GetCarriedClaims, and is nil after a change.
 	carried *CarriedClaims
+	// settled has the latest challenges whose storing changes nothing, and is nil after a change.
+	settled []*settledChallenge
+}
+
+// settledChallenge spares each of a cluster's keys a pass over a challenge that names them all.
+type settledChallenge struct {
+	content protocol.AttesterRecord
+	// exceptions is the result of listExceptions, or nil before its first call.
+	exceptions *[]protocol.PendingClaim
+}
+
+// findSettled compares addresses, since the content of a challenge never changes. It returns nil if none matches.
+func (s *AttesterState) findSettled(content protocol.AttesterRecord) *settledChallenge {
+	for _, settled := range s.settled {
+		if isSameSlice(settled.content.Asked, content.Asked) && isSameSlice(settled.content.Pending, content.Pending) {
+			return settled
+		}
+	}
+	return nil
+}
+
+func isSameSlice[Element any](first, second []Element) bool {
+	return len(first) == len(second) && (len(first) == 0 || &first[0] == &second[0])
 }
 
 // StoreChallenge adds the content of a challenge that this replica or a peer has verified, claims before requests.
@@ -38,6 +64,9 @@ func (s *AttesterState) StoreChallenge(update protocol.AttesterRecord) {
 	if s.pending == nil {
 		s.requestHeights = map[chain.Address]int64{}
 		s.pending = map[chain.Address][]protocol.PendingClaim{}
+	}
+	if s.findSettled(update) != nil {
+		return
 	}
 	var added protocol.AttesterRecord
 	for _, claim := range update.Pending {
@@ -59,7 +88,10 @@ func (s *AttesterState) StoreChallenge(update protocol.AttesterRecord) {
 		}
 	}
 	if len(added.Asked)+len(added.Pending) > 0 {
-		s.unsaved = append(s.unsaved, added)
+		s.unsaved, s.settled = append(s.unsaved, added), nil
+	} else {
+		s.settled = append(slices.Clip(s.settled[max(0, len(s.settled)+1-maxSettledChallenges):]),
+			&settledChallenge{content: update})
 	}
 }
 
@@ -157,15 +189,21 @@ func (s *AttesterState) listUnstoredFirstClaims(query protocol.AttesterRecord) (
 	return unstored
 }
 
-// listExceptions returns this replica's part of Attestation.Pending for a challenge that it has stored.
+// listExceptions returns this replica's part of Attestation.Pending for a challenge that it has stored. The
+// caller must not change the result.
 func (s *AttesterState) listExceptions(challenge protocol.AttesterRecord) []protocol.PendingClaim {
-	return append(slices.DeleteFunc(s.findClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)...)
+	settled := cmp.Or(s.findSettled(challenge), &settledChallenge{})
+	if settled.exceptions == nil {
+		settled.exceptions = new(slices.Concat(
+			slices.DeleteFunc(s.findClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)))
+	}
+	return *settled.exceptions
 }
 
 // dropSettledClaims forgets the pending claims that a claim in force, already below height, has replaced.
 func (s *AttesterState) dropSettledClaims(height *proof.Height) {
 	validators := height.Validators()
-	s.carried = nil
+	s.carried, s.settled = nil, nil
 	maps.DeleteFunc(s.pending, func(address chain.Address, claims []protocol.PendingClaim) bool {
 		index, isValidator := validators.IndexOf(address)
 		if !isValidator {

@@ -26,7 +26,7 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 	received := false
 	return connection.Serve(ctx, func(frames []transport.Frame) error {
 		if frames[0].Kind != transport.KindAdmin {
-			return newKindError(frames[0], connection.Remote.Role)
+			return transport.NewKindError(frames[0], connection.Remote.Role)
 		}
 		if received || len(frames) > 1 {
 			return errors.New("an administrator's connection carries one request")

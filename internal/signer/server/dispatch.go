@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ const (
 	// thread.
 	replyChunkSize = 16
 	// maxPrecomputeCount bounds the signatures that wait for precomputeSignatures. Others are computed on release.
-	maxPrecomputeCount = 2048
+	maxPrecomputeCount = 4096
 	// maxUnflushedCount bounds the inputs that share one flush, and so how long the first of them waits.
 	maxUnflushedCount = 32
 )
@@ -143,22 +144,26 @@ func (s *server) precomputeSignatures(ctx context.Context) {
 // distributeReplies spreads replies over the workers. The caller sends them itself if they are few,
 // or if every worker is busy, which slows down the connection that brought them.
 func (s *server) distributeReplies(replies []routedReply) {
-	if len(replies) <= replyChunkSize {
-		s.sendReplies(replies)
-		return
-	}
-	for chunk := range slices.Chunk(replies, max(replyChunkSize, len(replies)/runtime.GOMAXPROCS(0))) {
-		if !s.workers.TryGo(func() error { s.sendReplies(chunk); return nil }) {
+	batches := map[*nodeLink][]routedReply{}
+	replies = slices.DeleteFunc(replies, func(reply routedReply) bool {
+		if reply.node.hasManyKeys {
+			batches[reply.node] = append(batches[reply.node], reply)
+		}
+		return reply.node.hasManyKeys
+	})
+	chunkSize := max(replyChunkSize, len(replies)/runtime.GOMAXPROCS(0))
+	chunks := slices.AppendSeq(slices.Collect(maps.Values(batches)), slices.Chunk(replies, chunkSize))
+	for _, chunk := range chunks {
+		isFew := len(chunks) == 1 && len(chunk) <= replyChunkSize
+		if isFew || !s.workers.TryGo(func() error { s.sendReplies(chunk); return nil }) {
 			s.sendReplies(chunk)
 		}
 	}
 }
 
-// sendReplies is the only function through which a vote signature leaves the process.
+// sendReplies is the only function through which a vote signature leaves the process. replies are all for one node with
+// many keys, or all for other nodes.
 func (s *server) sendReplies(replies []routedReply) {
-	if len(replies) == 0 {
-		return
-	}
 	issued := make([]platform.IssuedSignature, 0, len(replies))
 	collect := func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte) {
 		issued = append(issued, platform.IssuedSignature{PublicKey: key, Message: signed, SignBytes: signBytes})
@@ -171,8 +176,12 @@ func (s *server) sendReplies(replies []routedReply) {
 		s.idleCollector.recordSignature()
 		s.Observer.ObserveSignatures(issued)
 	}
-	for index, reply := range replies {
-		reply.node.send(frames[index])
+	if node := replies[0].node; node.hasManyKeys {
+		node.send(frames...)
+	} else {
+		for index, reply := range replies {
+			reply.node.send(frames[index : index+1]...)
+		}
 	}
 	for index, reply := range replies {
 		s.recordReply(reply.node, frames[index])

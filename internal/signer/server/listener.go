@@ -110,7 +110,3 @@ func (s *server) admitConnection(connection *transport.Connection) error {
 	s.connections[connection] = struct{}{}
 	return nil
 }
-
-func newKindError(frame transport.Frame, role pki.Role) error {
-	return fmt.Errorf("frame has kind %d, which role %s may not send", frame.Kind, role)
-}

@@ -1,19 +1,11 @@
 package server
 
 import (
-	"context"
-	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
-	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
 // timedRequestCount is how many requests of one connection are timed at once. More go untimed.
@@ -22,7 +14,9 @@ const timedRequestCount = 8
 // nodeLink is a source of signing requests: a node's connection, or the privval front end.
 type nodeLink struct {
 	id   replication.ConnectionID
-	send func(*protocol.ReplicaFrame)
+	send func(...*protocol.ReplicaFrame)
+	// hasManyKeys means that the replies of one flush should share a call of send.
+	hasManyKeys bool
 
 	mutex    sync.Mutex
 	requests [timedRequestCount]timedRequest
@@ -34,11 +28,11 @@ type timedRequest struct {
 	arrived time.Duration
 }
 
-func (s *server) openNodeLink(send func(*protocol.ReplicaFrame)) *nodeLink {
+func (s *server) openNodeLink(hasManyKeys bool, send func(...*protocol.ReplicaFrame)) *nodeLink {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID++
-	node := &nodeLink{id: replication.ConnectionID(s.lastID), send: send}
+	node := &nodeLink{id: replication.ConnectionID(s.lastID), send: send, hasManyKeys: hasManyKeys}
 	s.nodes[node.id] = node
 	return node
 }
@@ -51,6 +45,9 @@ func (s *server) closeNodeLink(node *nodeLink) {
 }
 
 func (s *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeFrame) {
+	if len(frames) == 0 {
+		return
+	}
 	arrived := time.Since(s.started)
 	node.mutex.Lock()
 	for _, frame := range frames {
@@ -95,98 +92,4 @@ func (s *server) recordReply(node *nodeLink, frame *protocol.ReplicaFrame) {
 	if request.tag == tag && frame.Vote.Outcome == protocol.OutcomeSigned {
 		s.metrics.signLatency.observe(time.Since(s.started) - request.arrived)
 	}
-}
-
-func (s *server) serveNode(ctx context.Context, connection *transport.Connection) error {
-	node := s.openNodeLink(func(frame *protocol.ReplicaFrame) { connection.Send(transport.KindMessage, frame.Encode()) })
-	defer s.closeNodeLink(node)
-	usedKeys := map[protocol.KeyID]bool{}
-	defer func() {
-		for id := range usedKeys {
-			s.recordStateChange(id, "node %s disconnected", connection.Remote.Name)
-		}
-	}()
-	// deferredHello has one goroutine at a time, which must end before the link does.
-	var deferredHello errgroup.Group
-	deferredHello.SetLimit(1)
-	defer func() { _ = deferredHello.Wait() }()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	connection.Send(transport.KindHello, protocol.EncodeJSON(s.home.GetRegistry().Cluster))
-	return connection.Serve(ctx, func(frames []transport.Frame) error {
-		keys := *s.keys.Load()
-		messages := make([]*protocol.NodeFrame, 0, len(frames))
-		for _, frame := range frames {
-			if frame.Kind != transport.KindMessage {
-				return newKindError(frame, pki.RoleNode)
-			}
-			message, err := protocol.DecodeNodeFrame(frame.Payload)
-			if err != nil {
-				return err
-			}
-			key, found := keys[message.Key]
-			if !found {
-				err := fmt.Errorf("this replica has no key with ID %v: check the key and the chain ID", message.Key)
-				if !s.isAwaitingKey(connection.Remote, message.Key) {
-					return err
-				}
-				// The node repeats its hello. If hundreds had to redial instead, their handshakes would starve the import.
-				node.send(&protocol.ReplicaFrame{Key: message.Key, Control: &protocol.ReplicaControl{Error: err.Error()}})
-				if message.Control != nil && message.Control.Hello != nil {
-					deferredHello.TryGo(func() error { return s.handleOnceKeyArrives(ctx, connection.Remote, node, message) })
-				}
-				continue
-			}
-			if !key.IsUsableBy(connection.Remote) {
-				return fmt.Errorf("%v is not authorized for the key with ID %v", connection.Remote, message.Key)
-			}
-			if message.Control != nil && message.Control.NeedsTrustRoot {
-				root := protocol.EncodeJSON(s.home.GetRegistry().TrustRoots[key.ChainID].TrustRoot)
-				node.send(&protocol.ReplicaFrame{Key: message.Key, Control: &protocol.ReplicaControl{TrustRoot: root}})
-				continue
-			}
-			if !usedKeys[message.Key] {
-				usedKeys[message.Key] = true
-				s.recordStateChange(message.Key, "node %s connected", connection.Remote.Name)
-			}
-			messages = append(messages, message)
-		}
-		if slices.ContainsFunc(messages, (*protocol.NodeFrame).IsRecovery) {
-			defer connection.KeepAlive()()
-		}
-		s.handleNodeFrames(node, messages...)
-		return nil
-	})
-}
-
-// handleOnceKeyArrives spares a migration the wait for the next copy of hello, which may take seconds.
-func (s *server) handleOnceKeyArrives(
-	ctx context.Context, subject pki.Subject, node *nodeLink, hello *protocol.NodeFrame,
-) error {
-	for {
-		s.mutex.Lock()
-		keysChanged := s.keysChanged
-		s.mutex.Unlock()
-		if key, found := (*s.keys.Load())[hello.Key]; found && key.IsUsableBy(subject) {
-			control := &protocol.NodeControl{Hello: hello.Control.Hello, Report: hello.Control.Report}
-			s.handleNodeFrames(node, &protocol.NodeFrame{Key: hello.Key, Control: control})
-			return nil
-		}
-		select {
-		case <-keysChanged:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// isAwaitingKey reports whether id may be a key of subject that is still on its way to this replica.
-func (s *server) isAwaitingKey(subject pki.Subject, id protocol.KeyID) bool {
-	contents := s.home.GetRegistry()
-	if key, found := contents.Keys[id]; found {
-		return !key.Removed && key.IsUsableBy(subject)
-	}
-	return slices.ContainsFunc(subject.Keys, func(publicKey chain.PublicKey) bool {
-		return subject.ChainID == "" || protocol.NewKeyID(subject.ChainID, publicKey) == id
-	})
 }

@@ -94,7 +94,7 @@ func (s *server) servePeer(ctx context.Context, connection *transport.Connection
 				message, err = decoder.DecodeFrame(frame.Payload)
 				messages = append(messages, message)
 			default:
-				err = newKindError(frame, pki.RoleReplica)
+				err = transport.NewKindError(frame, pki.RoleReplica)
 			}
 			if err != nil {
 				return err

@@ -20,7 +20,11 @@ type stockBackend struct{ server *server }
 func (b stockBackend) Connect(
 	deliver func(*protocol.ReplicaFrame),
 ) (send func(*protocol.NodeFrame), disconnect func()) {
-	node := b.server.openNodeLink(deliver)
+	node := b.server.openNodeLink(false, func(frames ...*protocol.ReplicaFrame) {
+		for _, frame := range frames {
+			deliver(frame)
+		}
+	})
 	return func(frame *protocol.NodeFrame) { b.server.handleNodeFrames(node, frame) },
 		func() { b.server.closeNodeLink(node) }
 }

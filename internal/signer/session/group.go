@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery"
 )
 
 // KeyResult ends a request of Key.
@@ -46,13 +47,18 @@ type GroupOutput struct {
 type Group struct {
 	config Config
 	// members are ordered by public key.
-	members     []*member
-	membersByID map[protocol.KeyID]*member
+	members          []*member
+	membersByID      map[protocol.KeyID]*member
+	membersByAddress map[chain.Address]*member
+	proofs           *base.Shared
+	recoveries       recovery.Shared
 	// touched are the members that have had an input since the last Flush.
 	touched       []*member
 	roundTrips    map[int]time.Duration
 	view          protocol.View
 	overloadDelay time.Duration
+	// now is the time of the latest input.
+	now time.Duration
 }
 
 type member struct {
@@ -63,7 +69,10 @@ type member struct {
 
 // NewGroup returns a group without keys. It ignores config.PublicKey.
 func NewGroup(config Config) *Group {
-	return &Group{config: config, membersByID: map[protocol.KeyID]*member{}, roundTrips: map[int]time.Duration{}}
+	return &Group{
+		config: config, membersByID: map[protocol.KeyID]*member{}, membersByAddress: map[chain.Address]*member{},
+		proofs: base.NewShared(), roundTrips: map[int]time.Duration{},
+	}
 }
 
 func (g *Group) searchMember(key chain.PublicKey) (index int, found bool) {
@@ -104,9 +113,12 @@ func (g *Group) AddKey(now time.Duration, key chain.PublicKey) {
 	}
 	config := g.config
 	config.PublicKey = key
-	added := &member{Session: New(config)}
+	// Keys that refreshed their statuses at the same height would delay its votes.
+	config.Random += protocol.GetTag([32]byte(key))
+	added := &member{Session: newSession(config, g.proofs, &g.recoveries)}
 	g.members = slices.Insert(g.members, index, added)
 	g.membersByID[added.context.KeyID] = added
+	g.membersByAddress[added.context.Address] = added
 	if g.view.State != nil {
 		g.touchMember(now, added).SetView(now, g.view)
 	}
@@ -117,6 +129,7 @@ func (g *Group) RemoveKey(key chain.PublicKey) {
 	if index, found := g.searchMember(key); found {
 		removed := g.members[index]
 		delete(g.membersByID, removed.context.KeyID)
+		delete(g.membersByAddress, removed.context.Address)
 		g.members = slices.Delete(g.members, index, index+1)
 		g.touched = slices.DeleteFunc(g.touched, func(m *member) bool { return m == removed })
 	}
@@ -128,6 +141,7 @@ func (g *Group) touchMember(now time.Duration, m *member) *Session {
 		m.isTouched = true
 		g.touched = append(g.touched, m)
 	}
+	g.now = now
 	m.HandleTick(now)
 	m.SetOverloadDelay(g.overloadDelay)
 	return m.Session
@@ -176,15 +190,6 @@ func (g *Group) ObserveSignature(key chain.PublicKey, signed chain.SignedMessage
 func (g *Group) ObserveVotes(validators *chain.ValidatorSet, votes *chain.VoteGroup) {
 	for _, m := range g.members {
 		m.observeGroup(validators, votes)
-	}
-}
-
-// HandleRecovery handles a payload from a node that the network has authenticated for each validator of origins.
-func (g *Group) HandleRecovery(now time.Duration, origins []chain.Address, payload []byte) {
-	for _, m := range g.members {
-		if len(origins) > 0 {
-			g.touchMember(now, m).HandleRecovery(now, origins[0], payload)
-		}
 	}
 }
 
@@ -237,11 +242,25 @@ func (g *Group) HandleTick(now time.Duration) {
 
 // Flush advances the sessions that have had an input, and returns their output.
 func (g *Group) Flush() (output GroupOutput) {
-	for _, m := range g.touched {
-		m.isTouched = false
-		m.flushInto(&output)
+	var messages []queuedMessage
+	for len(g.touched) > 0 {
+		touched, deliveredCount := g.touched, len(messages)
+		g.touched = nil
+		for _, m := range touched {
+			m.isTouched = false
+			for _, queued := range m.flushInto(&output) {
+				if len(g.members) == 1 {
+					output.Recovery = append(output.Recovery, GroupRecovery{m.context.Address, queued.To, queued.Payload})
+				} else {
+					messages = append(messages, queuedMessage{recovery.NewMessage(m.context.Address, queued), queued})
+				}
+			}
+		}
+		for _, message := range messages[deliveredCount:] {
+			g.deliverLocally(message)
+		}
 	}
-	g.touched = g.touched[:0]
+	output.Recovery = append(output.Recovery, packMessages(slices.DeleteFunc(messages, g.isLocalAnswer))...)
 	for _, m := range g.members {
 		if m.deadline != 0 && (output.Deadline == 0 || m.deadline < output.Deadline) {
 			output.Deadline = m.deadline
@@ -250,7 +269,8 @@ func (g *Group) Flush() (output GroupOutput) {
 	return output
 }
 
-func (m *member) flushInto(output *GroupOutput) {
+// flushInto returns the recovery messages, and adds the rest of the session's output to output.
+func (m *member) flushInto(output *GroupOutput) []Recovery {
 	own, key := m.Flush(), m.context.PublicKey
 	m.deadline = own.Deadline
 	output.Frames = append(output.Frames, own.Frames...)
@@ -261,10 +281,8 @@ func (m *member) flushInto(output *GroupOutput) {
 	if own.Record != nil {
 		output.Records = append(output.Records, KeyRecord{key, own.Record})
 	}
-	for _, message := range own.Recovery {
-		output.Recovery = append(output.Recovery, GroupRecovery{m.context.Address, message.To, message.Payload})
-	}
 	for _, err := range own.Errors {
 		output.Errors = append(output.Errors, fmt.Errorf("validator %v: %w", m.context.Address, err))
 	}
+	return own.Recovery
 }

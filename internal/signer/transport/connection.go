@@ -25,6 +25,8 @@ const (
 	MaxNodeFrameSize = 8 << 20
 	// MaxControlFrameSize limits a payload between replicas, or to or from an administrator.
 	MaxControlFrameSize = 64 << 20
+	// queueSizePerKey covers the statuses and commands of a handover, which list the pending claims of all keys.
+	queueSizePerKey = 512 << 10
 
 	// The interval doubles from firstPingInterval, since handshakes slow down the first measurements.
 	firstPingInterval = pingInterval / 16
@@ -70,6 +72,7 @@ type Connection struct {
 	socket                              net.Conn
 	stream                              *tls.Conn
 	maxFrameSize, maxRetainedBufferSize int
+	extraQueueSize                      int
 	opened                              time.Time
 	roundTrip, minRoundTrip             atomic.Int64
 	// queueDelay is the shorter of the last two round trips, less the distance.
@@ -92,7 +95,7 @@ type Connection struct {
 	refusal           error
 }
 
-func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings bool) (*Connection, error) {
+func newConnection(socket net.Conn, stream *tls.Conn, local pki.Subject, sendsPings bool) (*Connection, error) {
 	remote, err := pki.ParseSubject(stream.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		return nil, err
@@ -105,9 +108,10 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 		Remote: remote, ServiceName: serviceName, Version: version, socket: socket, stream: stream, opened: time.Now(),
 		maxFrameSize: MaxControlFrameSize, maxRetainedBufferSize: maxRetainedControlBufferSize,
 	}
-	if local == pki.RoleNode || remote.Role == pki.RoleNode {
+	if local.Role == pki.RoleNode || remote.Role == pki.RoleNode {
 		connection.maxFrameSize, connection.maxRetainedBufferSize = MaxNodeFrameSize, maxRetainedNodeBufferSize
 	}
+	connection.extraQueueSize = queueSizePerKey * max(len(local.Keys)+len(remote.Keys)-1, 0)
 	connection.overload.Store(&overload.Monitor{})
 	connection.lifetime, connection.cancel = context.WithCancelCause(context.Background())
 	if sendsPings {
@@ -143,10 +147,10 @@ func (c *Connection) IsUnresponsive() bool {
 }
 
 // Send queues a copy of payload. Frames that are queued together share one write. If the remote end
-// falls behind by two frames of the maximum size, the connection closes.
+// falls behind by two frames of the maximum size, and queueSizePerKey for each further key, the connection closes.
 func (c *Connection) Send(kind Kind, payload []byte) {
 	c.mutex.Lock()
-	queuedSize, limit := len(c.queue)+len(payload), 2*c.maxFrameSize
+	queuedSize, limit := len(c.queue)+len(payload), 2*c.maxFrameSize+c.extraQueueSize
 	if c.refusal == nil && queuedSize <= limit {
 		c.queueFrame(kind, payload)
 	}

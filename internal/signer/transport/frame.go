@@ -25,6 +25,8 @@ const (
 	KindRegistry
 	// KindAdmin carries an administrative request or its response.
 	KindAdmin
+	// KindBatch carries the messages of several keys between a node and a replica.
+	KindBatch
 
 	headerSize = 5
 )

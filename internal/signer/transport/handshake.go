@@ -144,7 +144,7 @@ func completeHandshake(
 	var connection *Connection
 	err := stream.HandshakeContext(ctx)
 	if err == nil {
-		connection, err = newConnection(socket, stream, credential.Subject.Role, isDialer)
+		connection, err = newConnection(socket, stream, credential.Subject, isDialer)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w: %w", errHandshakeTimeout, err)

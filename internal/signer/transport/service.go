@@ -26,7 +26,7 @@ type Service struct {
 
 var (
 	// Signing carries the frames of nodes, and those between replicas.
-	Signing = Service{Name: "haltsafe-signer", MinVersion: 3, MaxVersion: 3}
+	Signing = Service{Name: "haltsafe-signer", MinVersion: 3, MaxVersion: 4}
 	// Administration carries one request of package control, and its response.
 	Administration = Service{Name: "haltsafe-admin", MinVersion: 3, MaxVersion: 3}
 )

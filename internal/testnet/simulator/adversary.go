@@ -118,6 +118,9 @@ func (a *adversary) handleRecovery(payload []byte) {
 	world, validator := a.world, a.validator
 	wire, err := recovery.DecodePayload(payload)
 	world.requireNoError("decode recovery payload", err)
+	if len(wire.Parts) > 0 { // The vetoes of several keys.
+		return
+	}
 	state := world.ledger.states[wire.Height-1]
 	// A collector passes on only attestations that it has verified, so this shows that the lie is well formed.
 	index, isValidator := state.Validators.IndexOf(validator.address)

@@ -1,6 +1,7 @@
 package base
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -12,8 +13,6 @@ import (
 // CertificateStore encodes the certificates that go to replicas, and decodes those that come back.
 type CertificateStore struct {
 	context *Context
-	// encoded caches the last encoding of each kind.
-	encoded [protocol.CertificateKindCount]protocol.Certificate
 	// stored has the highest certificates read back. verified has those that have been checked, with their ranks.
 	stored        [protocol.CertificateKindCount]protocol.Certificate
 	verified      [protocol.CertificateKindCount]chain.Certificate
@@ -34,18 +33,18 @@ func (s *CertificateStore) getValidators(height int64) *chain.ValidatorSet {
 // EncodeQuorum returns the certificate of a commit or a polka, with no more votes than a quorum needs.
 func (s *CertificateStore) EncodeQuorum(group *chain.VoteGroup) protocol.Certificate {
 	kind, rank := proof.RankQuorum(group)
-	if s.encoded[kind].Rank != rank {
+	if s.context.shared.encoded[kind].Rank != rank {
 		if validators := s.getValidators(group.Height); validators != nil {
 			group = validators.TrimToQuorum(group)
 		}
-		s.encoded[kind] = proofenc.EncodeQuorum(group)
+		s.context.shared.encoded[kind] = proofenc.EncodeQuorum(group)
 	}
-	return s.encoded[kind]
+	return s.context.shared.encoded[kind]
 }
 
 // EncodeRoundOpening returns the certificate of the votes that opened round.
 func (s *CertificateStore) EncodeRoundOpening(round int32, votes chain.Certificate) protocol.Certificate {
-	cached := &s.encoded[protocol.KindRound]
+	cached := &s.context.shared.encoded[protocol.KindRound]
 	if cached.Rank != (protocol.Rank{Height: votes[0].Height, Round: round}) {
 		*cached = proofenc.EncodeRoundOpening(round, votes)
 	}
@@ -97,7 +96,15 @@ func (s *CertificateStore) resolveVotes(stored protocol.Certificate) (chain.Cert
 			return chain.Certificate{own}, nil
 		}
 	}
-	return proof.DecodeValidVotes(s.context.ChainID, s.getValidators(stored.Height), stored)
+	valid := &s.context.shared.valid[stored.Kind]
+	if valid.Rank != stored.Rank || !bytes.Equal(valid.Encoded, stored.Encoded) {
+		votes, err := proof.DecodeValidVotes(s.context.ChainID, s.getValidators(stored.Height), stored)
+		if err != nil {
+			return nil, err
+		}
+		*valid = validCertificate{stored, votes}
+	}
+	return valid.votes, nil
 }
 
 // LoadHighestPolka returns the highest of the current height that the node or its signer holds, or nil.

@@ -84,14 +84,15 @@ type Context struct {
 	Certificates CertificateStore
 
 	heightStart time.Duration
-	heights     []*heightProof
+	shared      *Shared
 	lastID      uint64
 }
 
 // NewContext returns a context without a view.
-func NewContext(config Config) *Context {
+func NewContext(config Config, shared *Shared) *Context {
 	c := &Context{
 		Config: config, KeyID: protocol.NewKeyID(config.ChainID, config.PublicKey), Address: config.PublicKey.Address(),
+		shared: shared,
 	}
 	c.Certificates.context = c
 	return c

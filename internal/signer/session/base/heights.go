@@ -24,6 +24,10 @@ const (
 type heightProof struct {
 	view        protocol.View
 	short, full []byte
+	// linked is full with the links from linkedHeight, as the store had them at linkTime.
+	linked       []byte
+	linkedHeight int64
+	linkTime     time.Duration
 }
 
 func (p *heightProof) encode(isFull bool) []byte {
@@ -39,8 +43,6 @@ func (p *heightProof) encode(isFull bool) []byte {
 
 // heightUploads is the state of one endpoint.
 type heightUploads struct {
-	// aheadHeight is the last that was uploaded unasked.
-	aheadHeight int64
 	// trustedHeight is the root from which the replica needs links, or zero.
 	trustedHeight int64
 	// answered is the replica's last request, whose repetitions are ignored until nextAnswer.
@@ -66,11 +68,11 @@ func (c *Context) RetainView(view protocol.View) {
 	if block != nil {
 		view.LastBlock = &chain.Block{Header: block.Header, LastCommit: block.LastCommit, Claims: block.Claims}
 	}
-	c.heights = AppendBounded(c.heights, &heightProof{view: view}, maxRetainedHeights)
+	c.shared.heights = AppendBounded(c.shared.heights, &heightProof{view: view}, maxRetainedHeights)
 }
 
 func (c *Context) findHeight(height int64) *heightProof {
-	for _, retained := range c.heights {
+	for _, retained := range c.shared.heights {
 		if retained.view.State.Height+1 == height {
 			return retained
 		}
@@ -85,13 +87,22 @@ func (c *Context) sendHeightProof(endpoint *Endpoint, request heightRequest) boo
 	}
 	encoded, trustedHeight := retained.encode(request.isFull), endpoint.heights.trustedHeight
 	if request.isFull && trustedHeight > 0 && endpoint.Status != nil && endpoint.Status.ProvenHeight < request.height {
-		links := proofenc.EncodeLinks(max(trustedHeight, endpoint.Status.ProvenHeight), request.height, c.Links)
-		if len(encoded)+len(links) <= maxProofBytes {
-			encoded = slices.Concat(encoded, links)
-		}
+		encoded = c.encodeLinked(retained, max(trustedHeight, endpoint.Status.ProvenHeight))
 	}
 	c.SendFrame(endpoint, protocol.NodeFrame{HeightProofs: [][]byte{encoded}})
 	return true
+}
+
+// encodeLinked returns the full proof with the links from firstHeight, if they fit.
+func (c *Context) encodeLinked(retained *heightProof, firstHeight int64) []byte {
+	if retained.linkedHeight != firstHeight || retained.linkTime != c.Now {
+		retained.linked, retained.linkedHeight, retained.linkTime = retained.encode(true), firstHeight, c.Now
+		links := proofenc.EncodeLinks(firstHeight, retained.view.State.Height+1, c.Links)
+		if len(retained.linked)+len(links) <= maxProofBytes {
+			retained.linked = slices.Concat(retained.linked, links)
+		}
+	}
+	return retained.linked
 }
 
 // LinkTrustRoot repeats the current proof with the headers that lead to it from trustedHeight.
@@ -106,16 +117,19 @@ func (c *Context) LinkTrustRoot(endpoint *Endpoint, trustedHeight int64) {
 func (c *Context) UploadHeightAhead() {
 	height := c.GetHeight()
 	for _, endpoint := range c.Endpoints {
-		status, uploads := endpoint.Status, &endpoint.heights
+		status := endpoint.Status
 		if status == nil || endpoint.Upload == protocol.UploadOnDemand {
 			continue
 		}
-		known := max(status.ProvenHeight, uploads.aheadHeight)
+		known := max(status.ProvenHeight, c.shared.aheadHeights[endpoint.ID])
 		if known < height && c.sendHeightProof(endpoint, heightRequest{height, known == 0}) {
-			uploads.aheadHeight = height
+			c.shared.aheadHeights[endpoint.ID] = height
 		}
 	}
 }
+
+// ForgetUploads runs when the connection at endpointID ends.
+func (c *Context) ForgetUploads(endpointID int) { delete(c.shared.aheadHeights, endpointID) }
 
 // SendAtHeight sends a frame that needs the proof of height, and repeats it if the replica asks for that proof.
 func (c *Context) SendAtHeight(endpoint *Endpoint, height int64, frame protocol.NodeFrame) {

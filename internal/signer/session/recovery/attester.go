@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
@@ -31,12 +30,13 @@ func (a *attester) handleChallenge(challenge *proofpb.Challenge) {
 	if _, isAttester := a.attesters.FindIndex(a.Address); !isAttester {
 		return
 	}
+	encoded := a.encodeChallenge(challenge)
 	a.challenges = base.AppendBounded(a.challenges, &openChallenge{
-		digest:    proof.HashChallenge(a.GetHeight(), challenge),
+		digest:    encoded.digest,
 		collector: chain.Address(challenge.Collector), polkaRound: challenge.PolkaRound,
 	}, maxOpenChallenges)
 	frame := protocol.NodeFrame{Control: &protocol.NodeControl{Challenge: &protocol.ChallengeRequest{
-		Height: a.GetHeight(), Encoded: chain.MustMarshal(challenge), Halted: a.IsHalted(), Observed: a.HighestSeen,
+		Height: a.GetHeight(), Encoded: encoded.encoded, Halted: a.IsHalted(), Observed: a.HighestSeen,
 		NextValidatorsHash: a.View.State.NextValidators.Hash(),
 	}}}
 	for _, endpoint := range slices.Concat(a.Clusters...) {

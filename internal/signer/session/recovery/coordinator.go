@@ -11,11 +11,11 @@ package recovery
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
@@ -28,10 +28,10 @@ func GetCollectionPeriod(state *chain.State) time.Duration {
 
 // Coordinator admits recovery messages, and passes each to its role.
 type Coordinator struct {
-	context   *base.Context
-	admission admission
-	vetoes    vetoRelay
-	early     earlyRequester
+	context *base.Context
+	shared  *Shared
+	vetoes  vetoRelay
+	early   earlyRequester
 	// roles is nil until the current height needs one.
 	roles *roles
 }
@@ -39,7 +39,7 @@ type Coordinator struct {
 // roles is the state of one height.
 type roles struct {
 	*base.Context
-	attesters *proof.AttesterSet
+	*sharedHeight
 	// period is GetCollectionPeriod, lengthened in an overload.
 	period time.Duration
 	// send delivers a message to a validator, or with a zero address to all, this node included.
@@ -51,17 +51,20 @@ type roles struct {
 }
 
 // NewCoordinator returns a coordinator that needs a view before any other call.
-func NewCoordinator(context *base.Context) *Coordinator {
-	return &Coordinator{context: context, vetoes: vetoRelay{Context: context}, early: earlyRequester{Context: context}}
+func NewCoordinator(context *base.Context, shared *Shared) *Coordinator {
+	return &Coordinator{
+		context: context, shared: shared, vetoes: vetoRelay{Context: context},
+		early: earlyRequester{Context: context, shared: shared},
+	}
 }
 
 func (c *Coordinator) loadRoles() *roles {
 	if c.roles == nil {
 		state := c.context.View.State
-		r := &roles{Context: c.context, attesters: proof.NewAttesterSet(state)}
+		r := &roles{Context: c.context, sharedHeight: c.shared.loadHeight(state)}
 		r.send = c.sendMessage
 		r.election.roles = r
-		r.requester = requester{roles: r, prover: newProver(c.context, r.attesters, &c.context.View)}
+		r.requester = requester{roles: r, prover: newProver(c.context, r.sharedHeight, &c.context.View)}
 		r.collector.roles = r
 		r.attester.roles = r
 		c.roles = r
@@ -99,29 +102,51 @@ func (c *Coordinator) GetProgress(endpoint *base.Endpoint) Progress {
 
 // HandlePayload handles a payload from a node of the validator origin, which is zero for any other sender.
 func (c *Coordinator) HandlePayload(origin chain.Address, encoded []byte) {
-	if origin == (chain.Address{}) {
-		return
-	}
-	if payload, err := DecodePayload(encoded); err == nil {
-		c.handleMessage(origin, payload, encoded)
+	for _, message := range DecodeMessages([]chain.Address{origin}, encoded) {
+		c.handleMessage(message)
 	}
 }
 
-func (c *Coordinator) handleMessage(origin chain.Address, payload *recoverypb.Payload, encoded []byte) {
-	r, challenge := c.loadRoles(), payload.GetChallenge()
-	_, isAttester := r.attesters.FindIndex(origin)
-	switch {
-	case !isAttester || challenge != nil && !bytes.Equal(challenge.Collector, origin[:]):
-		return
-	case (challenge != nil || payload.GetBundle() != nil) && !c.admission.admitBroadcast(r, origin, encoded):
-		return
-	case challenge != nil:
-		c.vetoes.handleChallenge(challenge)
-	case payload.GetRequest() != nil && origin == r.Address:
-		c.vetoes.inspectRequests(payload.GetRequest())
-	case payload.GetVeto() != nil && origin == r.Address:
-		c.vetoes.deliverVeto(payload.GetVeto())
+func (c *Coordinator) handleMessage(message Message) {
+	if c.AdmitMessage(message) {
+		c.RelayVetoes(message)
+		c.RunRoles(message)
 	}
+}
+
+// ListCandidates returns the collectors of the current term, best first. The caller must not change the result.
+func (c *Coordinator) ListCandidates() []chain.Address { return c.loadRoles().election.candidates }
+
+// AdmitMessage decides for all of the node's keys whether RelayVetoes and RunRoles get message.
+func (c *Coordinator) AdmitMessage(message Message) bool {
+	r, challenge := c.loadRoles(), message.GetChallenge()
+	_, isAttester := r.attesters.FindIndex(message.Author)
+	return isAttester && (challenge == nil || bytes.Equal(challenge.Collector, message.Author[:])) &&
+		(!message.IsBroadcast() || c.shared.admission.admitBroadcast(r, message.Author, message.encoded))
+}
+
+// AwaitsAnswer reports whether message answers a challenge of this coordinator.
+func (c *Coordinator) AwaitsAnswer(message Message) bool {
+	return c.roles != nil && slices.ContainsFunc(c.roles.collector.attempts, func(attempt *collectionAttempt) bool {
+		return bytes.Equal(attempt.digest[:], message.GetAnswer().GetChallengeDigest())
+	})
+}
+
+// RelayVetoes handles what message says about the key's clones.
+func (c *Coordinator) RelayVetoes(message Message) {
+	switch isOwn := message.Author == c.context.Address; {
+	case message.GetChallenge() != nil:
+		c.vetoes.handleChallenge(message.GetChallenge())
+	case message.GetRequest() != nil && isOwn:
+		c.vetoes.inspectRequests(message.GetRequest())
+	case message.GetVeto() != nil && isOwn:
+		c.vetoes.deliverVeto(message.GetVeto())
+	}
+}
+
+// RunRoles passes message to the requester, the collector or the attester.
+func (c *Coordinator) RunRoles(message Message) {
+	r, origin, payload, challenge := c.loadRoles(), message.Author, message.Payload, message.GetChallenge()
 	switch {
 	case r.IsLive():
 		// A node on a live chain takes no part, so that fenced keys there use claims.
@@ -145,7 +170,7 @@ func (c *Coordinator) sendMessage(to chain.Address, message any) {
 	payload := NewPayload(c.context.GetHeight(), message)
 	encoded := queuePayload(c.context, to, payload)
 	if to == (chain.Address{}) || to == c.context.Address {
-		c.handleMessage(c.context.Address, payload, encoded)
+		c.handleMessage(Message{Author: c.context.Address, Payload: payload, encoded: encoded})
 	}
 }
 

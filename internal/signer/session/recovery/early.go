@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
@@ -20,6 +19,7 @@ const maxEarlyBundles = 8
 // that height, like any that the network has delayed. See journal/resume-after-halt.md.
 type earlyRequester struct {
 	*base.Context
+	shared      *Shared
 	nextRequest time.Duration
 	bundles     []earlyBundle
 	// passedView is that of a bundle's height, once the node has left it.
@@ -127,7 +127,7 @@ func (e *earlyRequester) provePassedHalt() {
 	}
 	e.passedView = protocol.View{}
 	e.RetainView(view)
-	prover := newProver(e.Context, proof.NewAttesterSet(view.State), &view)
+	prover := newProver(e.Context, e.shared.loadHeight(view.State), &view)
 	for _, bundle := range e.takeBundles(view.State.Height + 1) {
 		prover.addBundle(bundle.origin, bundle.Bundle)
 		prover.sendProofs(missing)

@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -52,26 +50,7 @@ func (e *election) updateTerm() {
 		return
 	}
 	e.termState = termState{term: term, askedRank: -1, unansweredSince: e.unansweredSince}
-	for draw := range uint64(candidateCount) {
-		if candidate := e.drawCandidate(draw); !slices.Contains(e.candidates, candidate) {
-			e.candidates = append(e.candidates, candidate)
-		}
-	}
-}
-
-// drawCandidate picks a validator pseudo-randomly, weighted by power.
-func (e *election) drawCandidate(draw uint64) chain.Address {
-	var seed []byte
-	for _, value := range []uint64{uint64(e.GetHeight()), e.term, draw} {
-		seed = binary.BigEndian.AppendUint64(seed, value)
-	}
-	digest, validators := sha256.Sum256(seed), e.View.State.Validators
-	remaining := int64(binary.BigEndian.Uint64(digest[:]) % uint64(validators.TotalPower()))
-	index := 0
-	for ; remaining >= validators.At(index).Power; index++ {
-		remaining -= validators.At(index).Power
-	}
-	return validators.At(index).Address
+	e.candidates = e.listCandidates(term)
 }
 
 // getRank returns a validator's index among the candidates, or their number if it is none.

@@ -33,12 +33,15 @@ func (p *prover) describeEntries(entries []proof.Entry, heightCount int) string 
 		p.context.Now < last.nextUpdate {
 		return last.text
 	}
-	var tallies []proof.Tally
-	for offset := range heightCount {
-		tallies = append(tallies, p.attesters.CountEntries(entries, offset))
-	}
-	interval := time.Duration(len(tallies[0]))*descriptionIntervalPerValidator + p.context.OverloadDelay
-	*last = description{describeProgress(p.view, tallies...), len(entries), p.addedCount, p.context.Now + interval}
+	text := p.shared.descriptions.GetOrCompute(entries, descriptionID{heightCount, p.context.Now}, func() string {
+		var tallies []proof.Tally
+		for offset := range heightCount {
+			tallies = append(tallies, p.attesters.CountEntries(entries, offset))
+		}
+		return describeProgress(p.view, tallies...)
+	})
+	interval := time.Duration(p.view.State.Validators.Len())*descriptionIntervalPerValidator + p.context.OverloadDelay
+	*last = description{text, len(entries), p.addedCount, p.context.Now + interval}
 	return last.text
 }
 

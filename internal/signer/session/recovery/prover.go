@@ -7,7 +7,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
-	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
@@ -25,6 +24,7 @@ const (
 type prover struct {
 	context   *base.Context
 	attesters *proof.AttesterSet
+	shared    *sharedHeight
 	view      *protocol.View
 
 	bundles    []storedBundle
@@ -50,8 +50,8 @@ type Progress struct {
 }
 
 type storedBundle struct {
-	origin  chain.Address
-	entries []proof.Entry
+	origin         chain.Address
+	entries, kinds []proof.Entry
 }
 
 type deliveryKey struct {
@@ -68,9 +68,9 @@ type delivery struct {
 	isComplete bool
 }
 
-func newProver(context *base.Context, attesters *proof.AttesterSet, view *protocol.View) *prover {
+func newProver(context *base.Context, shared *sharedHeight, view *protocol.View) *prover {
 	return &prover{
-		context: context, attesters: attesters, view: view,
+		context: context, attesters: shared.attesters, shared: shared, view: view,
 		forgers: map[chain.Address]bool{}, deliveries: map[deliveryKey]*delivery{},
 	}
 }
@@ -80,17 +80,27 @@ func (p *prover) addBundle(origin chain.Address, bundle *proofpb.Bundle) {
 		len(bundle.Entries) > len(bestAnswers{}.attestations)*p.attesters.Len() {
 		return
 	}
-	p.bundles = base.AppendBounded(p.bundles, storedBundle{origin, p.attesters.DecodeBundle(bundle)}, maxBundles)
-	p.polka = decodePolka(p.view.State, bundle.Polka, p.polka)
+	decoded := p.shared.decodeBundle(bundle)
+	p.bundles = base.AppendBounded(p.bundles, storedBundle{origin, decoded.entries, decoded.kinds}, maxBundles)
+	if polka := decoded.loadPolka(); base.GetPolkaRound(polka) > base.GetPolkaRound(p.polka) {
+		p.polka = polka
+	}
 	p.addedCount++
 }
 
-// selectEntries returns the best attestations that count, and their verdict. It verifies signatures only if they would
-// complete a proof, which most bundles of a recovery do not.
+// selectEntries returns the best attestations that count, and their verdict. counts must ignore an entry's author and
+// states.
 func (p *prover) selectEntries(
 	counts func(proof.Entry) bool, judge func([]proof.Entry) proof.Verdict,
 ) ([]proof.Entry, proof.Verdict) {
-	entries := p.selectBest(counts)
+	return p.judgeSelection(func() []proof.Entry { return p.selectByKind(counts) }, judge)
+}
+
+// judgeSelection verifies signatures only if they would complete a proof, which most bundles of a recovery do not.
+func (p *prover) judgeSelection(
+	selectEntries func() []proof.Entry, judge func([]proof.Entry) proof.Verdict,
+) ([]proof.Entry, proof.Verdict) {
+	entries := selectEntries()
 	if verdict := judge(entries); verdict == proof.Insufficient ||
 		len(p.attesters.SelectValid(entries)) == len(entries) {
 		return entries, verdict
@@ -101,8 +111,22 @@ func (p *prover) selectEntries(
 			p.forgers[bundle.origin] = true
 		}
 	}
-	entries = p.selectBest(counts)
+	entries = selectEntries()
 	return entries, judge(entries)
+}
+
+// selectByKind is selectBest for a filter that ignores authors and states. The node's keys mostly accept the same
+// kinds, and then share the result.
+func (p *prover) selectByKind(counts func(proof.Entry) bool) []proof.Entry {
+	var kinds []proof.Entry
+	var bundles [maxBundles]*proof.Entry
+	for index, bundle := range p.bundles {
+		kinds, bundles[index] = append(kinds, proof.SelectEntries(bundle.kinds, counts)...), getFirstElement(bundle.entries)
+	}
+	if len(kinds) == 0 {
+		return nil
+	}
+	return p.shared.selections.GetOrCompute(kinds, bundles, func() []proof.Entry { return p.selectBest(counts) })
 }
 
 // selectBest returns, for each author and each of the two heights, its first attestation with the best state.
@@ -168,6 +192,10 @@ func (p *prover) needsFirstClaim() bool {
 }
 
 func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover) bool {
+	// A verdict and its description are linear in the validators, and only a halted node reports the description.
+	if len(p.bundles) == 0 && !p.context.IsHalted() {
+		return false
+	}
 	status, key := endpoint.Status, deliveryKey{endpoint, protocol.EvidenceHalt}
 	if last := p.deliveries[key]; last != nil && last.isComplete && last.nonce == status.Nonce &&
 		p.context.Now < last.next {
@@ -193,7 +221,7 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 	}
 	if !p.awaitGrace(verdict) {
 		isBlocked := func(entry proof.Entry) bool { return p.attesters.IsBlockedByPendingClaim(entry, requester) }
-		p.progress[endpoint] = Progress{p.describeEntries(entries, 2), len(p.selectBest(isBlocked)) > 0}
+		p.progress[endpoint] = Progress{p.describeEntries(entries, 2), len(p.selectByKind(isBlocked)) > 0}
 		return false
 	}
 	isComplete := true
@@ -250,7 +278,9 @@ func (p *prover) proveLock(nilOnly []*base.Endpoint) bool {
 // unnecessary.
 func (p *prover) proveStorage(missing missingProofs) bool {
 	claim, retiredHeight := missing.handover.Claim, min(p.view.State.Height+1, missing.handover.GetRetiredHeight())
-	entries, verdict := p.selectEntries(p.attesters.NewUncontestedFilter(claim, retiredHeight), p.attesters.JudgeQuorum)
+	isUncontested := p.attesters.NewUncontestedFilter(claim, retiredHeight)
+	entries, verdict := p.judgeSelection(func() []proof.Entry { return p.selectBest(isUncontested) },
+		p.attesters.JudgeQuorum)
 	if verdict == proof.Insufficient {
 		entries, verdict = p.selectEntries(proof.NewStorageFilter(claim), p.attesters.JudgeQuorum)
 	}
@@ -296,6 +326,6 @@ func (p *prover) sendEvidence(
 	last.interval = min(2*last.interval, maxEvidenceInterval)
 	last.next = now + last.interval + 2*p.context.OverloadDelay
 	evidence.Height = p.view.State.Height + 1
-	evidence.Encoded = proofenc.EncodeEvidence(p.attesters, entries, certificate)
+	evidence.Encoded = p.shared.encodeEvidence(entries, certificate)
 	p.context.SendAtHeight(endpoint, evidence.Height, protocol.NodeFrame{Evidence: &evidence})
 }

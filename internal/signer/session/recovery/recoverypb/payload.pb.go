@@ -161,6 +161,78 @@ func (x *Veto) GetMinSequence() uint64 {
 	return 0
 }
 
+// The message of one key of the sending node.
+type Part struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Author []byte                 `protobuf:"bytes,1,opt,name=author,proto3" json:"author,omitempty"`
+	// A Payload without parts.
+	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The answer has the pending claims and the polka of the previous one.
+	RepeatsAttachments bool `protobuf:"varint,3,opt,name=repeats_attachments,json=repeatsAttachments,proto3" json:"repeats_attachments,omitempty"`
+	// The message concerns only the other nodes of its author.
+	IsForAuthor   bool `protobuf:"varint,4,opt,name=is_for_author,json=isForAuthor,proto3" json:"is_for_author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Part) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *Part) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *Part) GetRepeatsAttachments() bool {
+	if x != nil {
+		return x.RepeatsAttachments
+	}
+	return false
+}
+
+func (x *Part) GetIsForAuthor() bool {
+	if x != nil {
+		return x.IsForAuthor
+	}
+	return false
+}
+
 // Travels between the nodes of validators.
 type Payload struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -173,14 +245,16 @@ type Payload struct {
 	//	*Payload_Answer
 	//	*Payload_Bundle
 	//	*Payload_Veto
-	Message       isPayload_Message `protobuf_oneof:"message"`
+	Message isPayload_Message `protobuf_oneof:"message"`
+	// Only a node with several keys sends parts. It then leaves height and message unset.
+	Parts         []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +266,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +279,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{2}
+	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Payload) GetVersion() uint32 {
@@ -274,6 +348,13 @@ func (x *Payload) GetVeto() *Veto {
 	return nil
 }
 
+func (x *Payload) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type isPayload_Message interface {
 	isPayload_Message()
 }
@@ -322,7 +403,12 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
-	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\xd7\x02\n" +
+	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\x8d\x01\n" +
+	"\x04Part\x12\x16\n" +
+	"\x06author\x18\x01 \x01(\fR\x06author\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12/\n" +
+	"\x13repeats_attachments\x18\x03 \x01(\bR\x12repeatsAttachments\x12\"\n" +
+	"\ris_for_author\x18\x04 \x01(\bR\visForAuthor\"\x86\x03\n" +
 	"\aPayload\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\x12>\n" +
@@ -330,7 +416,8 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\tchallenge\x18\x04 \x01(\v2\x19.haltsafe.proof.ChallengeH\x00R\tchallenge\x123\n" +
 	"\x06answer\x18\x05 \x01(\v2\x19.haltsafe.recovery.AnswerH\x00R\x06answer\x120\n" +
 	"\x06bundle\x18\x06 \x01(\v2\x16.haltsafe.proof.BundleH\x00R\x06bundle\x12-\n" +
-	"\x04veto\x18\a \x01(\v2\x17.haltsafe.recovery.VetoH\x00R\x04vetoB\t\n" +
+	"\x04veto\x18\a \x01(\v2\x17.haltsafe.recovery.VetoH\x00R\x04veto\x12-\n" +
+	"\x05parts\x18\b \x03(\v2\x17.haltsafe.recovery.PartR\x05partsB\t\n" +
 	"\amessageBJZHgithub.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypbb\x06proto3"
 
 var (
@@ -345,32 +432,34 @@ func file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(
 	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescData
 }
 
-var file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_signer_session_recovery_recoverypb_payload_proto_goTypes = []any{
 	(*Answer)(nil),                     // 0: haltsafe.recovery.Answer
 	(*Veto)(nil),                       // 1: haltsafe.recovery.Veto
-	(*Payload)(nil),                    // 2: haltsafe.recovery.Payload
-	(*signerpb.Attestation)(nil),       // 3: haltsafe.signer.Attestation
-	(*signerpb.PendingList)(nil),       // 4: haltsafe.signer.PendingList
-	(*chainpb.VoteGroup)(nil),          // 5: haltsafe.chain.VoteGroup
-	(*proofpb.AttestationRequest)(nil), // 6: haltsafe.proof.AttestationRequest
-	(*proofpb.Challenge)(nil),          // 7: haltsafe.proof.Challenge
-	(*proofpb.Bundle)(nil),             // 8: haltsafe.proof.Bundle
+	(*Part)(nil),                       // 2: haltsafe.recovery.Part
+	(*Payload)(nil),                    // 3: haltsafe.recovery.Payload
+	(*signerpb.Attestation)(nil),       // 4: haltsafe.signer.Attestation
+	(*signerpb.PendingList)(nil),       // 5: haltsafe.signer.PendingList
+	(*chainpb.VoteGroup)(nil),          // 6: haltsafe.chain.VoteGroup
+	(*proofpb.AttestationRequest)(nil), // 7: haltsafe.proof.AttestationRequest
+	(*proofpb.Challenge)(nil),          // 8: haltsafe.proof.Challenge
+	(*proofpb.Bundle)(nil),             // 9: haltsafe.proof.Bundle
 }
 var file_internal_signer_session_recovery_recoverypb_payload_proto_depIdxs = []int32{
-	3, // 0: haltsafe.recovery.Answer.attestation:type_name -> haltsafe.signer.Attestation
-	4, // 1: haltsafe.recovery.Answer.pending:type_name -> haltsafe.signer.PendingList
-	5, // 2: haltsafe.recovery.Answer.polka:type_name -> haltsafe.chain.VoteGroup
-	6, // 3: haltsafe.recovery.Payload.request:type_name -> haltsafe.proof.AttestationRequest
-	7, // 4: haltsafe.recovery.Payload.challenge:type_name -> haltsafe.proof.Challenge
+	4, // 0: haltsafe.recovery.Answer.attestation:type_name -> haltsafe.signer.Attestation
+	5, // 1: haltsafe.recovery.Answer.pending:type_name -> haltsafe.signer.PendingList
+	6, // 2: haltsafe.recovery.Answer.polka:type_name -> haltsafe.chain.VoteGroup
+	7, // 3: haltsafe.recovery.Payload.request:type_name -> haltsafe.proof.AttestationRequest
+	8, // 4: haltsafe.recovery.Payload.challenge:type_name -> haltsafe.proof.Challenge
 	0, // 5: haltsafe.recovery.Payload.answer:type_name -> haltsafe.recovery.Answer
-	8, // 6: haltsafe.recovery.Payload.bundle:type_name -> haltsafe.proof.Bundle
+	9, // 6: haltsafe.recovery.Payload.bundle:type_name -> haltsafe.proof.Bundle
 	1, // 7: haltsafe.recovery.Payload.veto:type_name -> haltsafe.recovery.Veto
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2, // 8: haltsafe.recovery.Payload.parts:type_name -> haltsafe.recovery.Part
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_session_recovery_recoverypb_payload_proto_init() }
@@ -378,7 +467,7 @@ func file_internal_signer_session_recovery_recoverypb_payload_proto_init() {
 	if File_internal_signer_session_recovery_recoverypb_payload_proto != nil {
 		return
 	}
-	file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3].OneofWrappers = []any{
 		(*Payload_Request)(nil),
 		(*Payload_Challenge)(nil),
 		(*Payload_Answer)(nil),
@@ -391,7 +480,7 @@ func file_internal_signer_session_recovery_recoverypb_payload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc), len(file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,24 @@
+package base
+
+import (
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Shared lets the sessions of one node encode, upload and verify each proof once. They must all get the same views.
+type Shared struct {
+	heights []*heightProof
+	// aheadHeights has, by endpoint ID, the last height that was uploaded unasked.
+	aheadHeights map[int]int64
+	// encoded has the last encoded certificate of each kind, and valid the last that was read back and verified.
+	encoded [protocol.CertificateKindCount]protocol.Certificate
+	valid   [protocol.CertificateKindCount]validCertificate
+}
+
+// NewShared returns an empty cache.
+func NewShared() *Shared { return &Shared{aheadHeights: map[int]int64{}} }
+
+type validCertificate struct {
+	protocol.Certificate
+	votes chain.Certificate
+}

@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
+)
+
+// A node with several keys sends their messages for one validator as the parts of one payload.
+
+// maxEnvelopeBytes ends a payload with parts, unless its first part is larger.
+const maxEnvelopeBytes = MaxPayloadBytes / 2
+
+// Message is a payload without parts, with the validator whose node has sent it.
+type Message struct {
+	Author chain.Address
+	*recoverypb.Payload
+	// IsForAuthor marks a veto, or a request that only a clone must see, among the parts of a payload.
+	IsForAuthor bool
+	// encoded identifies a challenge or a bundle.
+	encoded []byte
+}
+
+// NewMessage decodes what a coordinator of author has queued.
+func NewMessage(author chain.Address, queued base.Recovery) Message {
+	payload := &recoverypb.Payload{}
+	if err := payload.UnmarshalVT(queued.Payload); err != nil {
+		panic(err)
+	}
+	return Message{author, payload, queued.To == author && payload.GetAnswer() == nil, queued.Payload}
+}
+
+// IsBroadcast reports whether the message is a challenge or a bundle.
+func (m Message) IsBroadcast() bool { return m.GetChallenge() != nil || m.GetBundle() != nil }
+
+// EncodeEnvelopes returns payloads with messages, none of which is a broadcast, as their parts.
+func EncodeEnvelopes(messages []Message) (payloads [][]byte) {
+	envelope, size := &recoverypb.Payload{Version: payloadVersion}, 0
+	var lastAttachments []byte
+	for _, message := range messages {
+		part := &recoverypb.Part{Author: message.Author[:], Payload: message.encoded, IsForAuthor: message.IsForAuthor}
+		shortened, attachments := part, lastAttachments
+		if answer := message.GetAnswer(); answer != nil {
+			attachments = chain.MustMarshal(&recoverypb.Answer{Pending: answer.Pending, Polka: answer.Polka})
+			if lastAttachments != nil && bytes.Equal(attachments, lastAttachments) {
+				bare := &recoverypb.Answer{ChallengeDigest: answer.ChallengeDigest, Attestation: answer.Attestation}
+				shortened = &recoverypb.Part{
+					Author: part.Author, Payload: chain.MustMarshal(NewPayload(message.Height, bare)), RepeatsAttachments: true,
+				}
+			}
+		}
+		if size > 0 && size+shortened.SizeVT()+framingBytes > maxEnvelopeBytes {
+			payloads = append(payloads, chain.MustMarshal(envelope))
+			envelope.Parts, size, shortened = nil, 0, part
+			if message.GetAnswer() == nil {
+				attachments = nil
+			}
+		}
+		envelope.Parts = append(envelope.Parts, shortened)
+		size, lastAttachments = size+shortened.SizeVT()+framingBytes, attachments
+	}
+	return append(payloads, chain.MustMarshal(envelope))
+}
+
+// DecodeMessages returns the well-formed messages in a payload from a node of the validators origins. It leaves out a
+// part by any other author. A payload without parts is by the collector that it names, or else by the first origin.
+func DecodeMessages(origins []chain.Address, encoded []byte) (messages []Message) {
+	payload, err := DecodePayload(encoded)
+	if err != nil || len(origins) == 0 {
+		return nil
+	}
+	findOrigin := func(author []byte) int {
+		return slices.IndexFunc(origins, func(origin chain.Address) bool { return bytes.Equal(origin[:], author) })
+	}
+	if len(payload.Parts) == 0 {
+		challenge := payload.GetChallenge()
+		if challenge == nil {
+			challenge = payload.GetBundle().GetChallenge()
+		}
+		return []Message{{origins[max(findOrigin(challenge.GetCollector()), 0)], payload, false, encoded}}
+	}
+	var last *recoverypb.Answer
+	// A repetition costs its sender nothing, and the collector as much as the original.
+	repeatCounts := make([]int, len(origins))
+	for _, part := range payload.Parts {
+		content, err := DecodePayload(part.Payload)
+		answer, index := content.GetAnswer(), findOrigin(part.Author)
+		if answer != nil && !part.RepeatsAttachments {
+			last = answer
+		}
+		if err != nil || index < 0 || len(content.Parts) > 0 {
+			continue
+		}
+		if answer != nil && part.RepeatsAttachments {
+			if repeatCounts[index]++; repeatCounts[index] > maxAnswersPerAttester {
+				continue
+			}
+			answer.Pending, answer.Polka = last.GetPending(), last.GetPolka()
+		}
+		messages = append(messages, Message{origins[index], content, part.IsForAuthor, part.Payload})
+	}
+	return messages
+}
