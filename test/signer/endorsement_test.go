@@ -13,19 +13,19 @@ import (
 func TestIssuedCredentialEndorsesItsNode(t *testing.T) {
 	t.Parallel()
 	credential, nodeKey := initCluster(t, "main", "").generateKey("validator"), chain.PublicKey{7}
-	endorseNode := func() *chain.Endorsement {
+	listEndorsements := func() []*chain.Endorsement {
 		nodeHome := t.TempDir()
 		require.NoError(t, credential.Install(nodeHome))
-		signer, err := client.New(nodeHome, platform.NewProduction(), client.Options{})
+		signer, err := client.NewMultiplexer(nodeHome, platform.NewProduction(), client.MultiplexerOptions{})
 		require.NoError(t, err)
-		return signer.EndorseNode(nodeKey)
+		return signer.ListEndorsements(nodeKey)
 	}
-	endorsement := endorseNode()
-	require.NotNil(t, endorsement)
+	require.Len(t, listEndorsements(), 1)
+	endorsement := listEndorsements()[0]
 	require.Equal(t, credential.PublicKey, endorsement.Validator)
 	isValid, _ := chain.VerifyBatch(endorsement.ListChecks(chainID, nodeKey))
 	require.True(t, isValid)
 
 	credential.Endorsement = nil
-	require.Nil(t, endorseNode())
+	require.Empty(t, listEndorsements())
 }

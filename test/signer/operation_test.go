@@ -14,7 +14,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
 
 func TestRollingRestartKeepsSigningAndMarks(t *testing.T) {
@@ -135,7 +134,7 @@ func TestReplacementJoinsAtNewAddress(t *testing.T) {
 	c.startReplica("b", c.Join("new-b"))
 	c.waitUntilReady()
 	require.Eventually(t, func() bool {
-		replica := node.GetStatus().Replicas[replicaB]
+		replica := node.GetStatus(original.PublicKey).Replicas[replicaB]
 		return replica.Connected && replica.Address == c.GetAddress("b")
 	}, waitTimeout, 20*time.Millisecond, "a running node follows the new address")
 	c.StopReplicas("a")
@@ -145,11 +144,11 @@ func TestReplacementJoinsAtNewAddress(t *testing.T) {
 }
 
 // startClient runs a node's signer client until the test ends.
-func startClient(t *testing.T, credential client.Credential) *client.Client {
+func startClient(t *testing.T, credential client.Credential) *client.Multiplexer {
 	nodeHome, environment := t.TempDir(), platform.NewProduction()
 	environment.Logger = slog.New(slog.DiscardHandler)
 	require.NoError(t, credential.Install(nodeHome))
-	node, err := client.New(nodeHome, environment, client.Options{Deliver: func(session.Output) {}})
+	node, err := client.NewMultiplexer(nodeHome, environment, client.MultiplexerOptions{Deliver: func(client.Output) {}})
 	require.NoError(t, err)
 	result := make(chan error, 1)
 	go func() { result <- node.Run(t.Context()) }()

@@ -73,6 +73,8 @@ type Setup struct {
 	SyncTime   time.Duration `json:"sync_time_ns,omitempty"`
 	Fault      Fault         `json:"fault,omitempty"`
 	FaultIndex int           `json:"fault_index,omitempty"`
+	// SharesNodes puts all keys on each node. Otherwise each key has nodes of its own.
+	SharesNodes bool `json:"shares_nodes,omitempty"`
 	// Saturates lets each key ask as fast as it is answered, instead of all at the same instant.
 	Saturates bool `json:"saturates,omitempty"`
 }

@@ -20,8 +20,9 @@ const (
 
 // benchChain produces the proofs that a Haltsafe signer needs for each vote.
 type benchChain struct {
-	chain     *prooftest.Chain
-	uploaders []*nativeNode
+	chain       *prooftest.Chain
+	uploaders   []*nativeNode
+	sharedNodes []*sharedNode
 	// justification is that of the latest burst. Nodes read it concurrently.
 	justification atomic.Pointer[justification]
 }
@@ -29,6 +30,7 @@ type benchChain struct {
 type justification struct {
 	view         protocol.View
 	certificates []protocol.Certificate
+	polka        *chain.VoteGroup
 }
 
 func newBenchChain() *benchChain {
@@ -46,12 +48,15 @@ func (c *benchChain) prepareVote(step chain.Step) chain.Message {
 		for _, node := range c.uploaders {
 			node.uploadHeight(encoded, node.holders[:]...)
 		}
+		for _, node := range c.sharedNodes {
+			node.SetView(c.chain.GetView())
+		}
 	}
 	_, block := c.chain.ProposeBlock()
 	next := &justification{view: c.chain.GetView()}
 	if step == chain.StepPrecommit {
-		polka := c.chain.State.Validators.TrimToQuorum(c.chain.SignVotes(0, chain.StepPrevote, block))
-		next.certificates = []protocol.Certificate{proofenc.EncodeQuorum(polka)}
+		next.polka = c.chain.State.Validators.TrimToQuorum(c.chain.SignVotes(0, chain.StepPrevote, block))
+		next.certificates = []protocol.Certificate{proofenc.EncodeQuorum(next.polka)}
 	}
 	c.justification.Store(next)
 	return chain.Message{Position: chain.Position{Height: c.chain.GetHeight(), Step: step}, Block: block}
@@ -61,7 +66,9 @@ func (c *benchChain) prepareVote(step chain.Step) chain.Message {
 // one height, which one certificate opens, because a replica signs only at the two latest heights.
 func (c *benchChain) prepareSaturation() func(number int) chain.Message {
 	vote := c.prepareVote(chain.StepPrevote)
-	c.justification.Store(&justification{c.chain.GetView(), []protocol.Certificate{c.chain.OpenRound(saturationRound)}})
+	c.justification.Store(&justification{
+		view: c.chain.GetView(), certificates: []protocol.Certificate{c.chain.OpenRound(saturationRound)},
+	})
 	return func(number int) chain.Message {
 		position := chain.Position{Height: vote.Height, Round: int32(number), Step: chain.StepPrevote}
 		return chain.Message{Position: position, Block: vote.Block}

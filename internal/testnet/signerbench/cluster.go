@@ -178,6 +178,9 @@ func (d *deployment) connectNativeNodes(
 	specs := make([]admin.NodeSpec, len(keys))
 	for index, key := range keys {
 		specs[index] = admin.NodeSpec{Name: key.Name, Key: key.Name}
+		if setup.SharesNodes {
+			specs[index].Name = "node"
+		}
 	}
 	credentials, err := cluster.IssueNodeCredentials(ctx, specs)
 	if err != nil {
@@ -190,6 +193,9 @@ func (d *deployment) connectNativeNodes(
 	d.chain.chain.CommitBlock(claims)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	d.addCleanup(cancel)
+	if setup.SharesNodes {
+		return d.startSharedNodes(lifetime, credentials[0], networks)
+	}
 	var group errgroup.Group
 	group.SetLimit(setupParallelism)
 	for index, credential := range credentials {

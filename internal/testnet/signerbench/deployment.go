@@ -47,6 +47,8 @@ type deployment struct {
 	table      *conditions.Table
 	// chain is nil unless the nodes are Haltsafe's.
 	chain *benchChain
+	// requestCount is that of one burst.
+	requestCount int
 	// isActivePassive means that a key is served as soon as one of its nodes is.
 	isActivePassive bool
 	// readSyncLatency, if set, describes the log writes of the replica that has made the most.

@@ -58,30 +58,40 @@ type burst struct {
 // startNodes gives each node a goroutine. A node that is still waiting skips to the latest burst, as a real
 // one would catch up.
 func (d *deployment) startNodes() (queues []chan burst) {
+	startNode := func(handle func(burst)) {
+		queue := make(chan burst, 1)
+		queues = append(queues, queue)
+		d.addCleanup(func() { close(queue) })
+		go func() {
+			for next := range queue {
+				handle(next)
+			}
+		}()
+	}
 	for index := range d.validators {
 		validator := &d.validators[index]
 		for _, source := range validator.nodes {
-			queue := make(chan burst, 1)
-			queues = append(queues, queue)
-			d.addCleanup(func() { close(queue) })
-			go func() {
-				for next := range queue {
-					next.answers <- requestVote(validator, source, next.message, next.started)
-				}
-			}()
+			d.requestCount++
+			startNode(func(next burst) { next.answers <- requestVote(validator, source, next.message, next.started) })
+		}
+	}
+	if d.chain != nil {
+		for _, node := range d.chain.sharedNodes {
+			d.requestCount += len(d.validators)
+			startNode(node.requestVotes)
 		}
 	}
 	return queues
 }
 
-// runBurst returns one answer per node or, if the nodes are active and passive, the best of each key.
+// runBurst returns one answer per request or, if the nodes are active and passive, the best of each key.
 func (d *deployment) runBurst(queues []chan burst, number int, pause time.Duration) []answer {
 	vote := newVote(number)
 	if d.chain != nil {
 		vote = d.chain.prepareVote(vote.Step)
 	}
 	time.Sleep(pause)
-	next := burst{vote, time.Now(), make(chan answer, len(queues))}
+	next := burst{vote, time.Now(), make(chan answer, d.requestCount)}
 	for _, queue := range queues {
 		select {
 		case <-queue:
@@ -89,7 +99,7 @@ func (d *deployment) runBurst(queues []chan burst, number int, pause time.Durati
 		}
 		queue <- next
 	}
-	expectedCount, timeout := len(queues), time.After(requestTimeout+time.Second)
+	expectedCount, timeout := d.requestCount, time.After(requestTimeout+time.Second)
 	if d.isActivePassive {
 		expectedCount = len(d.validators)
 	}

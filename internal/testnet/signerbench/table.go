@@ -23,6 +23,11 @@ func ListSetups() []Setup {
 			setups = append(setups, setup)
 		}
 	}
+	add(Setup{Name: "shared-nodes", KeyCount: burstKeyCount, NodeCount: 2, RoundTrip: siteRoundTrip, SharesNodes: true},
+		SignerNative)
+	add(Setup{
+		Name: "shared-nodes-600", KeyCount: saturationKeyCount, NodeCount: 2, RoundTrip: siteRoundTrip, SharesNodes: true,
+	}, SignerNative)
 	add(Setup{Name: "two-nodes", KeyCount: burstKeyCount, NodeCount: 2, RoundTrip: siteRoundTrip}, SignerNative)
 	add(Setup{Name: "one-node", KeyCount: burstKeyCount, NodeCount: 1, RoundTrip: siteRoundTrip}, SignerNative,
 		SignerPrivval, SignerHorcrux)
