@@ -22,10 +22,10 @@ const (
 	// blockOverheadBytes is what a transaction adds to a block besides its own bytes, and itemOverheadBytes to memory.
 	blockOverheadBytes = 5
 	itemOverheadBytes  = 256
-	// The transactions of all origins take at most maxMemoryBlocks of the largest size, or minMemoryBytes. Above
-	// half of that, the pool looks for those that it can evict.
-	maxMemoryBlocks = 32
-	minMemoryBytes  = 128 << 20
+	// The transactions of all origins take at most memoryFactor times Config.MaxBytes, or times minMemoryBlocks of the
+	// largest size. Above half of that, the pool looks for those that it can evict.
+	memoryFactor    = 4
+	minMemoryBlocks = 8
 	// capacityPercent of the largest block is what the lanes admit, so that a backlog shrinks.
 	capacityPercent = 95
 
@@ -115,7 +115,9 @@ func newLedger(options Options, link *laneLink) *ledger {
 
 func (l *ledger) getAge(pending *item) int64 { return l.clock - pending.addedAt }
 
-func (l *ledger) getMaxMemoryBytes() int { return max(minMemoryBytes, maxMemoryBlocks*l.maxBlockBytes) }
+func (l *ledger) getMaxMemoryBytes() int {
+	return memoryFactor * max(l.options.MaxBytes, minMemoryBlocks*l.maxBlockBytes)
+}
 
 func (l *ledger) isFull() bool { return l.totalUsage.getMemoryBytes() > l.getMaxMemoryBytes() }
 

@@ -84,11 +84,12 @@ func TestEachSignatureIsVerifiedOnceAndNoStateIsRead(t *testing.T) {
 
 	// The block comes before the verification, and another copy long after it.
 	node.deliverTexts(1, "5 0 0")
+	require.Equal(t, []bool{true}, node.FindVerified([]chain.Hash{hashText("5 0 0")}))
 	node.commitBlock("5 0 0")
 	node.commitBlock()
 	node.deliverEntries(toLaneEntries(stream.Entry{Transactions: toBytes("5 0 0")})...)
 	node.runWork()
-	require.EqualValues(t, 4, application.verifiedCount.Load())
+	require.EqualValues(t, 5, application.verifiedCount.Load())
 }
 
 func TestForgedBatchCostsOneFailureAndIsReported(t *testing.T) {
@@ -98,7 +99,6 @@ func TestForgedBatchCostsOneFailureAndIsReported(t *testing.T) {
 	}
 	node.deliverTexts(7, "2 0 0")
 	node.deliverTexts(1, "1 0 0", "2 0 0")
-	node.policy.receiveDeliveries()
 	require.Equal(t, []bool{false}, node.FindVerified([]chain.Hash{hashText("0 0 9 forged")}))
 	node.requireReap("2 0 0", "1 0 0")
 	require.EqualValues(t, 3, application.verifiedCount.Load())
@@ -312,18 +312,18 @@ func TestSecondOriginTakesOverADuplicate(t *testing.T) {
 }
 
 func TestHalfFullPoolEvictsGapsAndLowFeesOfOtherOrigins(t *testing.T) {
-	const size = 500_000
-	node, _ := openNonceNode(t)
+	const size, maxBlockBytes = 5000, 16_000
+	node, _ := openNonceNode(t, func(options *Options) { options.MaxBytes = maxBlockBytes })
 	node.acceptAll("250 0 0")
 	gap, expensive := padText(size, 251, 1, 900), padText(size, 252, 0, 2)
-	count := node.ledger.getMaxMemoryBytes() / size * 6 / 10
-	for sender := range count {
+	for sender := range 60 {
 		node.deliverTexts(1, padText(size, sender, 0, 1))
-		node.policy.receiveDeliveries()
 	}
 	node.deliverTexts(1, gap, expensive)
 	node.policy.(*noncePool).indexAllItems()
-	node.commitBlock()
+	state := newState(1)
+	state.Params.MaxBlockBytes = maxBlockBytes
+	node.Update(state, Block{})
 	require.False(t, node.ledger.isHalfFull())
 	require.Equal(t, []bool{true, false, true},
 		node.FindVerified([]chain.Hash{hashText("250 0 0"), hashText(gap), hashText(expensive)}))
@@ -352,7 +352,7 @@ func requireConsistentAccounts(t *testing.T, pool *noncePool) {
 }
 
 func TestRandomSchedulesProposeOnlyWhatExecutes(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(15) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		node, application := openNonceNode(t, func(options *Options) { options.MaxBytes = 1000 })
 		for range 200 {

@@ -7,6 +7,7 @@ import (
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 )
@@ -31,6 +32,28 @@ func (n *noncePool) verifyItems() {
 			return
 		}
 	}
+}
+
+// findVerified first finishes the verification of these transactions, which execution would otherwise duplicate.
+func (n *noncePool) findVerified(hashes []chain.Hash) []bool {
+	areVerified := make([]bool, len(hashes))
+	markVerified := func() (isAnyWaiting bool) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		for index, hash := range hashes {
+			if !areVerified[index] {
+				found := n.byHash[hash]
+				areVerified[index] = found != nil && found.isVerified
+				isAnyWaiting = isAnyWaiting || found != nil && !found.isVerified
+			}
+		}
+		return isAnyWaiting
+	}
+	if n.receiveDeliveries(); markVerified() && n.options.IsCurrent() {
+		n.verifyItems()
+		markVerified()
+	}
+	return areVerified
 }
 
 func (n *noncePool) listUnverified() (unverified []*item, transactions [][]byte) {

@@ -90,6 +90,7 @@ type policy interface {
 	// resumeItems submits, commits or refuses each of the suspended items, unless the pool has skipped blocks meanwhile.
 	// It fails if they must wait.
 	resumeItems(suspended []suspendedItem, skippedHeight int64) error
+	findVerified(hashes []chain.Hash) []bool
 	reapItems(maxBytes int) ([][]byte, []chain.Hash)
 	applyBlock(state *chain.State, block Block, isCurrent bool)
 	skipBlocks(state *chain.State)
@@ -213,16 +214,8 @@ func (p *Pool) Reap(maxBytes int64) ([][]byte, []chain.Hash) {
 }
 
 // FindVerified reports, for each hash, whether the pool has found the encoding, chain and signature valid.
-func (p *Pool) FindVerified(hashes []chain.Hash) []bool {
-	areVerified := make([]bool, len(hashes))
-	p.ledger.mutex.Lock()
-	defer p.ledger.mutex.Unlock()
-	for index, hash := range hashes {
-		found := p.ledger.byHash[hash]
-		areVerified[index] = found != nil && found.isVerified
-	}
-	return areVerified
-}
+// It returns nil for an external application.
+func (p *Pool) FindVerified(hashes []chain.Hash) []bool { return p.policy.findVerified(hashes) }
 
 // Size returns the number and total size of the pending transactions.
 func (p *Pool) Size() (count int, bytes int64) {

@@ -52,7 +52,9 @@ type streamPool struct {
 	releasedCount atomic.Int64
 	maxBlockGas   int64
 	// emptyBlockCount is the number of consecutive blocks that took no item.
-	emptyBlockCount    int
+	emptyBlockCount int
+	// passedBytes is the moving average of the local bytes that a block passes over.
+	passedBytes        float64
 	isCongested        bool
 	propagationTimeout time.Duration
 }
@@ -79,6 +81,8 @@ func (s *streamPool) processItems(ctx context.Context, isProposer bool) {
 func (*streamPool) checkEntries(entries []lane.Entry) []lane.Verdict {
 	return slices.Repeat([]lane.Verdict{{IsValid: true}}, len(entries))
 }
+
+func (*streamPool) findVerified([]chain.Hash) []bool { return nil }
 
 func (*streamPool) findMissingNonce(chain.Hash) *uint64 { return nil }
 
@@ -169,11 +173,16 @@ func (s *streamPool) applyBlock(state *chain.State, block Block, isCurrent bool)
 
 // markPassed marks the items before the last of a block.
 func (s *streamPool) markPassed(committed []*item) {
+	passedCount, localBytes := 0, 0
 	if len(committed) > 0 {
-		for _, pending := range s.items[:slices.Index(s.items, committed[len(committed)-1])] {
-			pending.isPassed = true
+		passedCount = slices.Index(s.items, committed[len(committed)-1])
+	}
+	for _, pending := range s.items[:passedCount] {
+		if pending.isSubmitted() && !pending.isPassed {
+			pending.isPassed, localBytes = true, localBytes+len(pending.transaction)
 		}
 	}
+	s.passedBytes += (float64(localBytes) - s.passedBytes) / drainSmoothingBlocks
 }
 
 // skipBlocks suspends the local items until the skipped blocks are searched, and discards all others.
@@ -215,9 +224,10 @@ func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
 	s.isCongested = s.findCongestion(s.listWaitingLocalItems, s.getAge) != nil
 }
 
-// listWaitingLocalItems leaves out what proposers have refused or omitted.
+// listWaitingLocalItems leaves out what proposers have refused or omitted. If that is most of the recent
+// transactions, the waiting ones will take no space in blocks either.
 func (s *streamPool) listWaitingLocalItems() []*item {
-	if s.emptyBlockCount >= omittingBlockCount {
+	if s.emptyBlockCount >= omittingBlockCount || s.passedBytes > s.drainBytes {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.localItems), func(local *item) bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -81,7 +82,15 @@ func (s *streamPool) checkNextItem(ctx context.Context) (hasChecked bool, err er
 	if next.checkedFor != 0 && next.refusalCount == 0 {
 		kind = abcitypes.CheckTxType_Recheck
 	}
+	mayBeReplay := next.checkedFor == 0 && next.local == nil
 	s.mutex.Unlock()
+	// A faulty origin can state a height above that of the transaction's block.
+	if mayBeReplay && errors.Is(s.history.SearchBlocks(next.hash, height+1), ErrCommitted) {
+		if s.mutex.Lock(); !next.isRemoved {
+			s.removeItem(next)
+		}
+		return true, nil
+	}
 	result := callCheckTx(ctx, s.options.Application, transaction, kind)
 	s.mutex.Lock()
 	// A snapshot restore does not wait for checkMutex, and CheckTx may have waited for that restore.

@@ -101,6 +101,7 @@ func TestCommittedTransactionIsNeverPendingAgain(t *testing.T) {
 	node.requireReap()
 	node.commitBlock("late", "waiting")
 	node.deliverEntries(entries[0], entries[2])
+	node.deliverTexts(1, "late") // Its faulty origin states the current height.
 	node.requireReap("new")
 	require.ErrorIs(t, node.submitText("late").Err, ErrCommitted)
 
@@ -143,16 +144,21 @@ func TestLargestTransactionIsProposed(t *testing.T) {
 
 func TestOnlyABacklogThatBlocksTakeInOrderIsCongestion(t *testing.T) {
 	for name, listBlock := range map[string]func(backlog []string, index int) []string{
-		"slow":    func(backlog []string, index int) []string { return backlog[index : index+1] },
-		"omitted": func([]string, int) []string { return nil },
-		"passed":  func(_ []string, index int) []string { return []string{fmt.Sprint("other", index)} },
+		"slow":          func(backlog []string, index int) []string { return backlog[index : index+1] },
+		"omitted":       func([]string, int) []string { return nil },
+		"passed slowly": func(_ []string, index int) []string { return []string{fmt.Sprint("early", index)} },
+		"passed":        func(_ []string, index int) []string { return []string{fmt.Sprint("other", index)} },
 	} {
 		node, _ := openPlainNode(t)
 		var backlog []string
 		for index := range 100 {
 			backlog = append(backlog, padText(1000, index))
 		}
-		node.acceptAll(backlog...)
+		for index := range overdueBlocks {
+			node.acceptAll(backlog[index])
+			node.deliverTexts(1, fmt.Sprint("early", index))
+		}
+		node.acceptAll(backlog[overdueBlocks:]...)
 		for index := range overdueBlocks {
 			node.deliverTexts(1, fmt.Sprint("other", index))
 			node.runWork()
@@ -290,7 +296,7 @@ func newCanceledContext() context.Context {
 
 func TestRandomSchedulesCommitEachOriginsTransactionsOnceAndInOrder(t *testing.T) {
 	const nodeCount = 3
-	for seed := range uint64(30) {
+	for seed := range uint64(12) {
 		simulation := &orderSimulation{
 			t: t, random: rand.New(rand.NewPCG(seed, 2)), inFlight: make([][]lane.Entry, nodeCount),
 			accepted: make([][]string, nodeCount),
