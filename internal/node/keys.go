@@ -115,7 +115,7 @@ func (n *node) reloadKeys() {
 // announceEndorsements tells the mesh which validators this node belongs to.
 func (n *node) announceEndorsements(endorsements []*chain.Endorsement) error {
 	n.mesh.SetEndorsements(endorsements)
-	return nil
+	return n.host.SetEndorsements(endorsements)
 }
 
 // singleKeyProbe is the gossip.SignerProbe of a node with one key.

@@ -68,6 +68,8 @@ type connection struct {
 	reason error
 
 	liveness
+	// meter is nil outside a mesh. It is set at the admission.
+	meter *linkMeter
 	// roundTrip is the lowest measured round-trip time in nanoseconds, or zero.
 	roundTrip         atomic.Int64
 	exchangeRequested atomic.Bool
@@ -194,9 +196,30 @@ func (c *connection) flushQueue() error {
 			if len(message.remainder) <= maxFrameBytes {
 				message.entry.dropped.Add(1)
 			}
-		} else if _, err := writeFrame(plaintext, message.entry.channel, message.remainder); err != nil {
+		} else if err := c.writeMeteredFrame(plaintext, message); err != nil {
 			break // Flush returns the same error.
 		}
 	}
 	return errors.Join(plaintext.Flush(), c.socket.EndBatch())
+}
+
+// writeMeteredFrame puts a report ahead of the frame, if one is due and cannot split a control message.
+func (c *connection) writeMeteredFrame(plaintext *bufio.Writer, message queuedMessage) error {
+	if c.meter != nil {
+		if message.entry.channel != controlChannel {
+			if report := c.meter.takeReport(c.host.getUptime()); report != nil {
+				// The next write returns the same error.
+				_, _ = writeFrame(plaintext, controlChannel, chain.MustMarshal(&p2ppb.Control{LinkReport: report}))
+			}
+		}
+		c.meter.writtenBytes += int64(min(len(message.remainder), maxFrameBytes))
+	}
+	_, err := writeFrame(plaintext, message.entry.channel, message.remainder)
+	return err
+}
+
+func (c *connection) recordRoundTrip(sample time.Duration) {
+	if lowest := c.roundTrip.Load(); sample > 0 && (lowest == 0 || int64(sample) < lowest) {
+		c.roundTrip.Store(int64(sample))
+	}
 }

@@ -41,9 +41,9 @@ type credential struct {
 
 // credentialState is the part of a Host that proves and verifies power.
 type credentialState struct {
-	ownProofs           []keyProof
-	ownCredential       atomic.Pointer[credential]
-	verifiedCredentials *lru.Cache[chain.Hash, struct{}]
+	// ownKeys has every key of this node, and no encoding.
+	ownKeys, ownCredential atomic.Pointer[credential]
+	verifiedCredentials    *lru.Cache[chain.Hash, struct{}]
 }
 
 // buildCredential encodes the heaviest of proofs that fit in MaxCredentialBytes, the heaviest first.
@@ -175,25 +175,42 @@ func (h *Host) verifyCredential(node ID, encoded []byte) (*credential, error) {
 
 func (h *Host) initializeCredential(options Options) error {
 	h.verifiedCredentials, _ = lru.New[chain.Hash, struct{}](maxCachedEndorsements)
+	endorsements := options.FurtherEndorsements
 	if options.Endorsement != nil {
-		h.ownProofs = append(h.ownProofs, keyProof{Endorsement: *options.Endorsement})
+		endorsements = slices.Concat([]*chain.Endorsement{options.Endorsement}, endorsements)
 	}
-	var checks []chain.SignatureCheck
-	for _, endorsement := range options.FurtherEndorsements {
-		h.ownProofs = append(h.ownProofs, keyProof{Endorsement: *endorsement})
-		checks = append(checks, endorsement.ListChecks(options.ChainID, chain.PublicKey(h.id))...)
+	if err := h.SetEndorsements(endorsements); err != nil {
+		return err
 	}
-	h.ownCredential.Store(buildCredential(h.ownProofs, options.Validators))
-	return verifySignatures("endorsement", checks)
+	h.ownCredential.Store(buildCredential(h.ownKeys.Load().proofs, options.Validators))
+	return nil
 }
 
-// GetCredential returns the proof of GetPower, which is empty for a node without keys. That of a sentry changes with
-// the validator nodes behind it. Do not modify it.
+// SetEndorsements replaces the keys by which the node ranks in a mesh, at any time. Its peers learn of them within
+// tickInterval. After an error the earlier keys remain.
+func (h *Host) SetEndorsements(endorsements []*chain.Endorsement) error {
+	keys := &credential{}
+	var checks []chain.SignatureCheck
+	for _, endorsement := range endorsements {
+		keys.addProof(keyProof{Endorsement: *endorsement})
+		checks = append(checks, endorsement.ListChecks(h.hello.ChainId, chain.PublicKey(h.id))...)
+	}
+	if err := verifySignatures("endorsement", checks); err != nil {
+		return err
+	}
+	h.ownKeys.Store(keys)
+	return nil
+}
+
+// GetCredential returns the proof of the heaviest keys, which is empty for a node without keys. That of a sentry
+// changes with the validator nodes behind it. Do not modify it.
 func (h *Host) GetCredential() []byte { return h.ownCredential.Load().encoded }
 
-// GetPower returns the summed power of the keys in GetCredential.
+// GetPower returns the summed power of all keys of the node, and of those in GetCredential that it guards.
 func (h *Host) GetPower() int64 {
-	return overlay.SumPower(h.validators.Load(), h.ownCredential.Load().validators...)
+	addresses := slices.Concat(h.ownKeys.Load().validators, h.ownCredential.Load().validators)
+	slices.SortFunc(addresses, func(first, second chain.Address) int { return bytes.Compare(first[:], second[:]) })
+	return overlay.SumPower(h.validators.Load(), slices.Compact(addresses)...)
 }
 
 // ResolveValidators returns the distinct keys that encoded, the GetCredential of node, proves. The heaviest is first.

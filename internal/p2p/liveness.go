@@ -114,9 +114,7 @@ func (c *connection) handleControl(payload []byte) error {
 	case control.Pong != 0:
 		now := c.host.getUptime()
 		elapsed := max(1, int64(now)-control.Pong)
-		if lowest := c.roundTrip.Load(); lowest == 0 || elapsed < lowest {
-			c.roundTrip.Store(elapsed)
-		}
+		c.recordRoundTrip(time.Duration(elapsed))
 		if c.awaitsPong.Swap(false) && c.Outbound {
 			c.host.queueDelays.addSample(c.ID, time.Duration(elapsed)-min(c.getDistance(), c.connectDuration))
 		}

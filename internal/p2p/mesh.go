@@ -28,9 +28,9 @@ var (
 // meshTopology performs the I/O of an overlay.Selector.
 type meshTopology struct {
 	host *Host
-	// inherited and rankedBy are the inputs of the host's credential. They belong to the maintenance goroutine.
-	inherited []*credential
-	rankedBy  *chain.ValidatorSet
+	// sources and rankedBy are the inputs of the host's credential. They belong to the maintenance goroutine.
+	sources  []*credential
+	rankedBy *chain.ValidatorSet
 
 	// mutex is acquired after those of the host.
 	mutex             sync.Mutex
@@ -63,6 +63,15 @@ func (h *Host) GetPeerPower(id ID) (power int64) {
 	return power
 }
 
+// IsSentryOf reports whether this node owes a peer the service of a sentry. Any node can appoint any other, so a node
+// with keys of its own serves only its persistent peers that way. It is false without Options.IsMesh.
+func (h *Host) IsSentryOf(id ID) (isSentry bool) {
+	if m, isMesh := h.topology.(*meshTopology); isMesh && (len(h.ownKeys.Load().proofs) == 0 || h.persistentPeers[id]) {
+		m.withSelector(func(time.Duration) { isSentry = m.selector.IsGuarding(id) })
+	}
+	return isSentry
+}
+
 func (m *meshTopology) addConfigured(id ID, hostPort string, isPersistent bool) {
 	m.selector.AddConfigured(id, hostPort, isPersistent)
 }
@@ -87,6 +96,7 @@ func (m *meshTopology) maintain(ctx context.Context) {
 				conn.checkLiveness(false)
 			}
 			m.host.updateNearestPeers()
+			m.host.updateUplinkRate()
 			m.updateCredential()
 		}
 	}
@@ -115,15 +125,15 @@ func (m *meshTopology) updateCredential() {
 	m.host.admissionMutex.Lock()
 	defer m.host.admissionMutex.Unlock()
 	connections, validators := m.host.listConnections(), m.host.validators.Load()
-	var inherited []*credential
+	sources := []*credential{m.host.ownKeys.Load()}
 	for _, conn := range connections {
 		if conn.IsGuarded {
-			inherited = append(inherited, conn.credential)
+			sources = append(sources, conn.credential)
 		}
 	}
-	if validators != m.rankedBy || !slices.Equal(inherited, m.inherited) {
-		m.inherited, m.rankedBy = inherited, validators
-		built := buildCredential(slices.Concat(m.host.ownProofs, listInheritedProofs(connections, validators)), validators)
+	if validators != m.rankedBy || !slices.Equal(sources, m.sources) {
+		m.sources, m.rankedBy = sources, validators
+		built := buildCredential(slices.Concat(sources[0].proofs, listInheritedProofs(connections, validators)), validators)
 		m.host.ownCredential.Store(built)
 		m.withSelector(func(time.Duration) { m.selector.SetOwnValidators(built.validators) })
 	}
@@ -211,6 +221,7 @@ func formatSubnet(hostPort string) string {
 }
 
 func (m *meshTopology) admit(conn *connection, _ bool) (evicted *connection, refusal error) {
+	conn.meter = &linkMeter{}
 	m.withSelector(func(now time.Duration) {
 		m.addPeerAddress(conn)
 		evictedIDs, isAdmitted := m.selector.AddPeer(now, overlay.Peer{
@@ -242,6 +253,8 @@ func (m *meshTopology) handlePeerChange(*connection) { m.host.wakeMaintenance() 
 
 func (m *meshTopology) handleControl(conn *connection, control *p2ppb.Control) error {
 	switch {
+	case control.LinkReport != nil:
+		conn.recordRoundTrip(conn.meter.recordReport(m.host.getUptime(), control.LinkReport))
 	case control.IsDeclined:
 		defer conn.close(errDeclined)
 		if conn.Outbound {

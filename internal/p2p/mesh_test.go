@@ -133,3 +133,46 @@ func TestMeshRefusesDisconnectedPeerForMinute(t *testing.T) {
 	hosts[0].Disconnect(hosts[1].ID(), errors.New("invalid batch"))
 	log.waitFor(t, "invalid data less than 1m0s ago")
 }
+
+func TestChangeKeysWhileRunning(t *testing.T) {
+	t.Parallel()
+	const keyCount = 300
+	testChain := chaintest.NewChain(slices.Repeat([]int64{1}, keyCount)...)
+	var endorsed p2p.Options
+	hosts := p2ptest.NewHosts(t, 2, selectMesh, func(index int, options *p2p.Options) {
+		if options.Validators = testChain.State.Validators; index == 0 {
+			endorsed = *options
+			endorseByAll(&endorsed, testChain)
+		}
+	})
+	owner, verifier := hosts[0], hosts[1]
+	runHosts(t, hosts)
+	waitUntil(t, func() bool { return isConnected(verifier, owner) })
+	require.ErrorContains(t, verifier.SetEndorsements(endorsed.FurtherEndorsements[:1]), "invalid signature")
+	require.Zero(t, verifier.GetPower())
+	for _, step := range []struct{ keyCount, provedCount int64 }{{keyCount - 1, 126}, {2, 2}} {
+		require.NoError(t, owner.SetEndorsements(endorsed.FurtherEndorsements[:step.keyCount]))
+		waitUntil(t, func() bool { return verifier.GetPeerPower(owner.ID()) == step.provedCount })
+		require.Equal(t, step.keyCount, owner.GetPower())
+	}
+}
+
+func TestAppointmentAloneGetsNoSentry(t *testing.T) {
+	t.Parallel()
+	// Hosts 0 and 1 are a sentry and a validator. Host 2 has stake and appoints both, and so does host 3 without any.
+	testChain := chaintest.NewChain(5, 7)
+	hosts := p2ptest.NewHosts(t, 4, func(index int, options *p2p.Options) {
+		options.IsMesh, options.Validators = true, testChain.State.Validators
+		if index == 1 || index == 2 {
+			p2ptest.Endorse(options, testChain.Keys[testChain.State.Validators.At(index-1).PublicKey])
+		}
+		if index >= 2 {
+			options.Private, options.PersistentPeers, options.Seeds = true, options.Seeds[:2], nil
+		}
+	})
+	runHosts(t, hosts)
+	waitUntil(t, func() bool { return len(hosts[0].Peers()) == 3 && len(hosts[1].Peers()) == 3 })
+	waitUntil(t, func() bool { return hosts[0].IsSentryOf(hosts[2].ID()) })
+	require.False(t, hosts[0].IsSentryOf(hosts[3].ID()))
+	require.False(t, hosts[1].IsSentryOf(hosts[2].ID()))
+}

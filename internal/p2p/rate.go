@@ -1,6 +1,10 @@
 package p2p
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 const (
 	// The first estimate is the payload rate of a 100 Mbit/s link.
@@ -19,6 +23,15 @@ const (
 	// A shorter burst than minIncreaseDuration stays within that tolerance even on a much slower link.
 	minIncreaseDuration = 60 * time.Millisecond
 	pongTimeout         = 2 * time.Second
+	// The uplink is saturated while three quarters of the links show a queue of saturationDelay. Below minSteadyRate,
+	// that has another cause.
+	saturationDelay = 40 * time.Millisecond
+	minSteadyRate   = 0.5e6
+	// drainShare of the delivered rate lets the queue drain.
+	drainShare = 0.95
+	// Without a queue, a steady load above usedShare of the estimate raises it by steadyIncrease in each tick.
+	usedShare      = 0.4
+	steadyIncrease = 1.01
 )
 
 // rateEstimator measures the uplink by a ping before and after a burst. All connections share the uplink's queue, so
@@ -32,6 +45,8 @@ type rateEstimator struct {
 	sampleBytes           int
 	// firstArrivals holds, per peer, its clock when the first ping arrived.
 	firstArrivals map[ID]time.Duration
+	// deliveredRates are those of the last ticks, the latest first.
+	deliveredRates [6]float64
 }
 
 // pong is the answer to the ping of sentAt. arrivedAt is on the peer's clock, so the downlink does not affect it.
@@ -97,5 +112,28 @@ func (e *rateEstimator) recordPong(answer pong) {
 	case e.computeDuration(e.sampleBytes) < minIncreaseDuration:
 		estimate = e.bytesPerSecond
 	}
-	*e = rateEstimator{bytesPerSecond: min(maxBytesPerSecond, max(minBytesPerSecond, estimate)), noise: e.noise}
+	*e = rateEstimator{
+		bytesPerSecond: min(maxBytesPerSecond, max(min(minBytesPerSecond, e.bytesPerSecond), estimate)), noise: e.noise,
+		deliveredRates: e.deliveredRates,
+	}
+}
+
+// recordSamples follows a steady load, which has no bursts. A saturated uplink delivers its capacity. It takes the
+// highest recent rate, since reports lag behind both the onset of a queue and its end. It reorders samples.
+func (e *rateEstimator) recordSamples(samples []linkSample) {
+	copy(e.deliveredRates[1:], e.deliveredRates[:])
+	e.deliveredRates[0] = 0
+	for _, sample := range samples {
+		e.deliveredRates[0] += sample.bytesPerSecond
+	}
+	slices.SortFunc(samples, func(a, b linkSample) int { return cmp.Compare(a.queueDelay, b.queueDelay) })
+	switch rate := slices.Max(e.deliveredRates[:]); {
+	case len(samples) == 0:
+	case samples[len(samples)/4].queueDelay < saturationDelay:
+		if rate > usedShare*e.bytesPerSecond && e.bytesPerSecond < initialBytesPerSecond {
+			e.bytesPerSecond *= steadyIncrease
+		}
+	case rate > minSteadyRate:
+		e.bytesPerSecond = min(drainShare*rate, rateIncrease*e.bytesPerSecond, maxBytesPerSecond)
+	}
 }

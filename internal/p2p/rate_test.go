@@ -36,3 +36,43 @@ func TestKeepDefaultRateOnBusyProcessor(t *testing.T) {
 	sendBursts(t, estimator, 20, 12.5e6, 50*time.Millisecond)
 	require.Equal(t, initialBytesPerSecond, estimator.bytesPerSecond)
 }
+
+// TestFollowUplinkUnderSteadyLoad sends to eight peers whose clocks differ, through a queue of at most 100 ms. The
+// first peer is always slow.
+func TestFollowUplinkUnderSteadyLoad(t *testing.T) {
+	const roundTrip, peerCount = 20 * time.Millisecond, 8
+	estimator := &rateEstimator{bytesPerSecond: initialBytesPerSecond}
+	var own, peers [peerCount]linkMeter
+	var now, queueDelay time.Duration
+	runTicks := func(tickCount int, offeredRate, linkRate float64) float64 {
+		for range tickCount {
+			now += tickInterval
+			rate, previousDelay := min(offeredRate, estimator.bytesPerSecond), queueDelay
+			queueDelay += time.Duration((rate/linkRate - 1) * float64(tickInterval))
+			queueDelay = min(max(queueDelay, 0), 100*time.Millisecond)
+			rate = min(rate, linkRate*(1+(queueDelay-previousDelay).Seconds()/tickInterval.Seconds()))
+			var samples []linkSample
+			for index := range peerCount {
+				clockOffset, arrivedAt := time.Duration(index)*time.Hour, now+queueDelay+roundTrip/2
+				if index == 0 && offeredRate > 0 {
+					arrivedAt += 200 * time.Millisecond
+				}
+				own[index].writtenBytes += int64(rate * tickInterval.Seconds() / peerCount)
+				peers[index].recordReport(arrivedAt+clockOffset, own[index].takeReport(now))
+				measured := own[index].recordReport(arrivedAt+roundTrip/2, peers[index].takeReport(arrivedAt+clockOffset))
+				require.Equal(t, arrivedAt+roundTrip/2-now, measured)
+				sample, isFresh := own[index].getSample(now + tickInterval)
+				require.True(t, isFresh)
+				samples = append(samples, sample)
+			}
+			estimator.recordSamples(samples)
+		}
+		return estimator.bytesPerSecond
+	}
+	runTicks(2, 0, 12.5e6)
+	require.Equal(t, initialBytesPerSecond, runTicks(20, 3e6, 12.5e6))
+	require.InEpsilon(t, 3.75e6, runTicks(4, 5e6, 3.75e6), 0.1)
+	require.InEpsilon(t, 1.25e6, runTicks(8, 5e6, 1.25e6), 0.1)
+	require.InEpsilon(t, 1.25e6, runTicks(60, 5e6, 1.25e6), 0.1)
+	require.Greater(t, runTicks(180, 5e6, 12.5e6), 5e6)
+}

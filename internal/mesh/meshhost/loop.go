@@ -148,7 +148,7 @@ func (l *Loop) handlePeerChange(peer p2p.Peer, isConnected bool) {
 func (l *Loop) describeLink(peer p2p.Peer) mesh.Link {
 	return mesh.Link{
 		ID: mesh.NodeID(peer.ID), Power: l.host.GetPeerPower(peer.ID),
-		RoundTrip: l.host.EstimateRoundTrip(peer.ID), IsGuarded: peer.IsGuarded,
+		RoundTrip: l.host.EstimateRoundTrip(peer.ID), IsGuarded: l.host.IsSentryOf(peer.ID),
 	}
 }
 

@@ -89,7 +89,7 @@ func (s *Selector) decideAdmission(now time.Duration, added *peer) (victim *peer
 
 // selectStakedVictim draws an unprotected peer. Evicting the lightest would leave the smallest validators no slot.
 func (s *Selector) selectStakedVictim(members []rankedPeer, newcomer rankedPeer) (victim *peer, outranks bool) {
-	slices.SortStableFunc(members, func(first, second rankedPeer) int { return cmp.Compare(second.power, first.power) })
+	sortByPower(members)
 	unprotected := members[protectedInboundCount:]
 	return unprotected[s.random.IntN(len(unprotected))].peer, newcomer.power > members[protectedInboundCount-1].power
 }
@@ -104,4 +104,27 @@ func selectUnstakedVictim(members []rankedPeer, newcomer rankedPeer) (victim *pe
 		}
 	}
 	return victim, newcomer.power > 0 || counts[newcomer.Subnet]+1 < counts[victim.Subnet]
+}
+
+// IsGuarding reports whether a peer has appointed this node, and is persistent or among the maxGuardedCount heaviest
+// such peers with power. Of equal ones, the earlier counts.
+func (s *Selector) IsGuarding(id ID) bool {
+	var guarded []rankedPeer
+	for _, connected := range s.peers {
+		switch {
+		case !connected.IsGuarded:
+		case connected.ID == id && connected.isPersistent:
+			return true
+		default:
+			guarded = append(guarded, s.rankPeer(connected))
+		}
+	}
+	sortByPower(guarded)
+	return slices.ContainsFunc(guarded[:min(len(guarded), maxGuardedCount)], func(member rankedPeer) bool {
+		return member.ID == id && member.power > 0
+	})
+}
+
+func sortByPower(members []rankedPeer) {
+	slices.SortStableFunc(members, func(first, second rankedPeer) int { return cmp.Compare(second.power, first.power) })
 }

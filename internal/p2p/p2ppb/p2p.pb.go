@@ -571,7 +571,8 @@ type Control struct {
 	// The sender closes the connection because it has no slot for the receiver.
 	IsDeclined bool `protobuf:"varint,12,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	// Replaces the credential of the sender's Hello.
-	Credential    []byte `protobuf:"bytes,13,opt,name=credential,proto3,oneof" json:"credential,omitempty"`
+	Credential    []byte      `protobuf:"bytes,13,opt,name=credential,proto3,oneof" json:"credential,omitempty"`
+	LinkReport    *LinkReport `protobuf:"bytes,14,opt,name=link_report,json=linkReport,proto3" json:"link_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +698,85 @@ func (x *Control) GetCredential() []byte {
 	return nil
 }
 
+func (x *Control) GetLinkReport() *LinkReport {
+	if x != nil {
+		return x.LinkReport
+	}
+	return nil
+}
+
+// LinkReport measures both directions of a connection. Durations are in nanoseconds.
+type LinkReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's monotonic clock, and the bytes that it has written before this report.
+	Clock        int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	WrittenBytes int64 `protobuf:"varint,2,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// The sender's clock at the arrival of the receiver's last report, minus that report's clock.
+	ArrivalOffset *int64 `protobuf:"zigzag64,3,opt,name=arrival_offset,json=arrivalOffset,proto3,oneof" json:"arrival_offset,omitempty"`
+	// The bytes per second that arrived between the receiver's last two reports.
+	ArrivalRate   int64 `protobuf:"varint,4,opt,name=arrival_rate,json=arrivalRate,proto3" json:"arrival_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkReport) Reset() {
+	*x = LinkReport{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkReport) ProtoMessage() {}
+
+func (x *LinkReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
+func (*LinkReport) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LinkReport) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *LinkReport) GetWrittenBytes() int64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *LinkReport) GetArrivalOffset() int64 {
+	if x != nil && x.ArrivalOffset != nil {
+		return *x.ArrivalOffset
+	}
+	return 0
+}
+
+func (x *LinkReport) GetArrivalRate() int64 {
+	if x != nil {
+		return x.ArrivalRate
+	}
+	return 0
+}
+
 type ExchangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of the last response. A peer whose response would be the same sends none.
@@ -707,7 +787,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +799,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +812,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{9}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExchangeRequest) GetKnownDigest() uint64 {
@@ -752,7 +832,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +844,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +857,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{10}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExchangeResponse) GetDigest() uint64 {
@@ -807,7 +887,7 @@ type AddressBookFile struct {
 
 func (x *AddressBookFile) Reset() {
 	*x = AddressBookFile{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +899,7 @@ func (x *AddressBookFile) String() string {
 func (*AddressBookFile) ProtoMessage() {}
 
 func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +912,7 @@ func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBookFile.ProtoReflect.Descriptor instead.
 func (*AddressBookFile) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{11}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddressBookFile) GetVersion() uint32 {
@@ -903,7 +983,7 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"credential\x18\x02 \x01(\fR\n" +
 	"credential\")\n" +
 	"\tReferrals\x12\x1c\n" +
-	"\treferrals\x18\x01 \x03(\fR\treferrals\"\xe7\x04\n" +
+	"\treferrals\x18\x01 \x03(\fR\treferrals\"\xa2\x05\n" +
 	"\aControl\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x03R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x03R\x04pong\x12\x18\n" +
@@ -922,8 +1002,17 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"isDeclined\x12#\n" +
 	"\n" +
 	"credential\x18\r \x01(\fH\x00R\n" +
-	"credential\x88\x01\x01B\r\n" +
-	"\v_credential\"4\n" +
+	"credential\x88\x01\x01\x129\n" +
+	"\vlink_report\x18\x0e \x01(\v2\x18.haltsafe.p2p.LinkReportR\n" +
+	"linkReportB\r\n" +
+	"\v_credential\"\xa9\x01\n" +
+	"\n" +
+	"LinkReport\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12#\n" +
+	"\rwritten_bytes\x18\x02 \x01(\x03R\fwrittenBytes\x12*\n" +
+	"\x0earrival_offset\x18\x03 \x01(\x12H\x00R\rarrivalOffset\x88\x01\x01\x12!\n" +
+	"\farrival_rate\x18\x04 \x01(\x03R\varrivalRateB\x11\n" +
+	"\x0f_arrival_offset\"4\n" +
 	"\x0fExchangeRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"a\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
@@ -946,7 +1035,7 @@ func file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP() []byte {
 	return file_internal_p2p_p2ppb_p2p_proto_rawDescData
 }
 
-var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_p2p_p2ppb_p2p_proto_goTypes = []any{
 	(*Hello)(nil),            // 0: haltsafe.p2p.Hello
 	(*Credential)(nil),       // 1: haltsafe.p2p.Credential
@@ -957,9 +1046,10 @@ var file_internal_p2p_p2ppb_p2p_proto_goTypes = []any{
 	(*Referral)(nil),         // 6: haltsafe.p2p.Referral
 	(*Referrals)(nil),        // 7: haltsafe.p2p.Referrals
 	(*Control)(nil),          // 8: haltsafe.p2p.Control
-	(*ExchangeRequest)(nil),  // 9: haltsafe.p2p.ExchangeRequest
-	(*ExchangeResponse)(nil), // 10: haltsafe.p2p.ExchangeResponse
-	(*AddressBookFile)(nil),  // 11: haltsafe.p2p.AddressBookFile
+	(*LinkReport)(nil),       // 9: haltsafe.p2p.LinkReport
+	(*ExchangeRequest)(nil),  // 10: haltsafe.p2p.ExchangeRequest
+	(*ExchangeResponse)(nil), // 11: haltsafe.p2p.ExchangeResponse
+	(*AddressBookFile)(nil),  // 12: haltsafe.p2p.AddressBookFile
 }
 var file_internal_p2p_p2ppb_p2p_proto_depIdxs = []int32{
 	5,  // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
@@ -967,18 +1057,19 @@ var file_internal_p2p_p2ppb_p2p_proto_depIdxs = []int32{
 	2,  // 2: haltsafe.p2p.Credential.grants:type_name -> haltsafe.p2p.Grant
 	3,  // 3: haltsafe.p2p.Appointments.appointments:type_name -> haltsafe.p2p.Appointment
 	5,  // 4: haltsafe.p2p.Referral.record:type_name -> haltsafe.p2p.AddressRecord
-	9,  // 5: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
-	10, // 6: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
+	10, // 5: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
+	11, // 6: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
 	4,  // 7: haltsafe.p2p.Control.appointments:type_name -> haltsafe.p2p.Appointments
 	5,  // 8: haltsafe.p2p.Control.neighbors:type_name -> haltsafe.p2p.AddressRecord
 	7,  // 9: haltsafe.p2p.Control.referrals:type_name -> haltsafe.p2p.Referrals
-	5,  // 10: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
-	5,  // 11: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 10: haltsafe.p2p.Control.link_report:type_name -> haltsafe.p2p.LinkReport
+	5,  // 11: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
+	5,  // 12: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_p2p_p2ppb_p2p_proto_init() }
@@ -987,13 +1078,14 @@ func file_internal_p2p_p2ppb_p2p_proto_init() {
 		return
 	}
 	file_internal_p2p_p2ppb_p2p_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_p2p_p2ppb_p2p_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_p2p_p2ppb_p2p_proto_rawDesc), len(file_internal_p2p_p2ppb_p2p_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
