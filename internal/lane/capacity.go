@@ -12,9 +12,15 @@ const (
 	// maxSavedBlockCount bounds what the lanes seal in a halt.
 	maxSavedBlockCount = 3
 	// maxSavedTime bounds a burst after an idle period.
-	maxSavedTime = time.Second
+	maxSavedTime = 300 * time.Millisecond
 	// targetLoad is the utilization that two thirds of the power should not exceed.
 	targetLoad = 0.85
+	// A lag of targetLag counts as targetLoad.
+	targetLag = 400 * time.Millisecond
+	// The rate limit exceeds initialRateLimit, which one small core carries, only up to twice the observed rate.
+	initialRateLimit = 2560 << 10
+	// maxIdleRate is about 800 transfers per second.
+	maxIdleRate = 192 << 10
 	// minRateLimit, in bytes per second, keeps the lanes working if the load has another cause.
 	minRateLimit = 256 << 10
 )
@@ -40,6 +46,9 @@ func (c *capacity) getConfiguredRate() float64 {
 	return float64(c.commit.CapacityBytes) / c.commit.BlockInterval.Seconds()
 }
 
+// isNearlyIdle reports whether a packet for each transaction is affordable.
+func (c *capacity) isNearlyIdle() bool { return c.observedRate < maxIdleRate }
+
 func (c *capacity) hasCommit() bool { return c.commit.BlockInterval > 0 }
 
 func (c *capacity) isHalted(now time.Duration) bool {
@@ -50,14 +59,16 @@ func (c *capacity) applyCommit(commit Commit, now time.Duration) {
 	isFirst := !c.hasCommit()
 	c.commit, c.committedAt = commit, now
 	if isFirst {
-		c.rateLimit, c.blockCredit = c.getConfiguredRate(), maxSavedBlockCount*float64(commit.CapacityBytes)
+		c.rateLimit = min(c.getConfiguredRate(), initialRateLimit)
+		c.blockCredit = maxSavedBlockCount * float64(commit.CapacityBytes)
 	}
 	blockBytes := min(c.rateLimit*commit.BlockInterval.Seconds(), float64(commit.CapacityBytes))
 	c.blockCredit = min(c.blockCredit+blockBytes, maxSavedBlockCount*blockBytes)
 }
 
 // updateRates runs once per tickInterval. Above targetLoad, it sets rateLimit below the rate that caused the load.
-func (c *capacity) updateRates(load float64) {
+func (c *capacity) updateRates(load float64, lag time.Duration) {
+	load = max(load, min(targetLoad*lag.Seconds()/targetLag.Seconds(), 1))
 	rate := float64(c.observedBytes) / tickInterval.Seconds()
 	c.observedRate, c.observedBytes = max(rate, (rate+c.observedRate)/2), 0
 	if load > targetLoad {
@@ -65,7 +76,7 @@ func (c *capacity) updateRates(load float64) {
 	} else {
 		c.rateLimit *= 1 + (targetLoad-load)/2
 	}
-	c.rateLimit = min(max(c.rateLimit, minRateLimit), c.getConfiguredRate())
+	c.rateLimit = min(max(c.rateLimit, minRateLimit), max(initialRateLimit, 2*c.observedRate), c.getConfiguredRate())
 }
 
 func (c *capacity) refillCredit(now time.Duration) {

@@ -127,3 +127,36 @@ func TestLargestTransactionsDelayNoOtherOrigin(t *testing.T) {
 		requireWithin(t, "milliseconds until the commit", int((next.committedAt - next.submittedAt).Milliseconds()), 0, 3000)
 	}
 }
+
+func TestSequentialClientWaitsForNoPeriod(t *testing.T) {
+	for _, options := range []chainOptions{
+		{powers: listEqualPowers(1)}, {powers: listEqualPowers(4), siteCount: 1},
+		{powers: listEqualPowers(4), siteCount: 4, roundTrip: 6 * time.Millisecond},
+	} {
+		c := startChain(t, options)
+		const transactionCount = 200
+		startedAt := c.Now()
+		for range transactionCount {
+			submitted := c.nodes[0].submitNew(testTransactionBytes, 1)
+			for submitted.acceptedAt == 0 && c.Now() < startedAt+time.Minute {
+				c.Run(time.Millisecond)
+			}
+		}
+		requireWithin(t, "milliseconds per transaction", int((c.Now()-startedAt).Milliseconds()/transactionCount), 1, 10)
+	}
+}
+
+// TestLagLowersRateLimit has uplinks that carry half of the capacity, and no node reports a load.
+func TestLagLowersRateLimit(t *testing.T) {
+	const offeredRate, uplinkRate = 10_000, 1.2e6
+	c := startChain(t, chainOptions{powers: listEqualPowers(6)})
+	for _, node := range c.nodes {
+		node.UplinkRate, node.Mesh.Self.UplinkRate = uplinkRate, uplinkRate
+	}
+	c.offerLoad(c.nodes, offeredRate, 10*time.Second)
+	admitted := slices.DeleteFunc(c.offerLoad(c.nodes, offeredRate, 10*time.Second), func(r *record) bool {
+		return r.refusal != nil
+	})
+	requireWithin(t, "admitted rate", len(admitted)/10, 3000, uplinkRate/testTransactionBytes)
+	c.requireAcceptance(10*time.Second, admitted...)
+}

@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -51,6 +52,8 @@ type testChain struct {
 	records  []*record
 	commit   Commit
 	isHalted bool
+	// contents makes the transactions incompressible.
+	contents *rand.ChaCha8
 }
 
 type chainOptions struct {
@@ -70,7 +73,7 @@ func listEqualPowers(nodeCount int) []int64 { return slices.Repeat([]int64{10}, 
 func startChain(t *testing.T, options chainOptions) *testChain {
 	t.Helper()
 	c := &testChain{
-		Network: meshtest.NewNetwork(options.seed), t: t, options: options,
+		Network: meshtest.NewNetwork(options.seed), t: t, options: options, contents: rand.NewChaCha8([32]byte{}),
 		commit: Commit{Height: 1, CapacityBytes: cmp.Or(options.capacityBytes, 2560<<10), BlockInterval: time.Second},
 	}
 	for index, power := range options.powers {
@@ -192,6 +195,7 @@ func (n *testNode) buildProtocols(node *mesh.Mesh) {
 
 func (n *testNode) submitNew(byteCount int, price Price) *record {
 	next := &record{content: make([]byte, byteCount), price: price, origin: n, lanes: n.Lanes, submittedAt: n.chain.Now()}
+	_, _ = n.chain.contents.Read(next.content)
 	binary.BigEndian.PutUint32(next.content, uint32(len(n.chain.records)))
 	n.chain.records = append(n.chain.records, next)
 	n.Call(func() {

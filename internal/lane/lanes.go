@@ -45,7 +45,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
-	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh))
+	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh), l.table.measureLag())
 	l.owner.updateOwnership()
 	l.table.capacity.laneCount = max(len(l.table.listOpenLanes()), 1)
 	l.tickTimer.Reset(tickInterval)
@@ -106,7 +106,7 @@ func (l *Lanes) HandleLane(descriptor batch.Descriptor) error {
 func (l *Lanes) HandleLaneFault(lane batch.LaneID, _ error) { l.table.ignoreLane(lane, dropTimeout) }
 
 func (l *Lanes) HandleBatch(received *batch.Batch) error {
-	header, entries, err := decodeMessage[batchHeader](received.GetBody())
+	header, entries, err := decodeBatchBody(received.GetBody())
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
@@ -14,6 +16,7 @@ import (
 )
 
 // The body of a batch, a submission and a reply are each a fixed-size header, in big-endian order, followed by entries.
+// The body is compressed as one S2 block, which saves a sixth of the packets for transfers.
 
 // stakeClass selects one of an owner's queues.
 type stakeClass int
@@ -43,6 +46,8 @@ func (s queueState) getDelay() time.Duration { return time.Duration(s.DelayMilli
 type batchHeader struct {
 	// Height is the owner's last committed one.
 	Height int64
+	// SealedAt is on the owner's clock.
+	SealedAt time.Duration
 	// IsClosing is set once the lane takes no more submissions.
 	IsClosing bool
 	Queues    [classCount]queueState
@@ -104,6 +109,28 @@ func decodeMessage[Header any](encoded []byte) (header Header, entries []Entry, 
 	}
 	chargeHashing(entries)
 	return header, entries, nil
+}
+
+func encodeBatchBody(header batchHeader, entries []Entry) []byte {
+	encoded := encodeMessage(header, entries)
+	virtual.Charge(virtual.CodedKilobyte, 1+len(encoded)>>9) // S2 takes up to twice as long as that unit.
+	return s2.Encode(nil, encoded)
+}
+
+func decodeBatchBody(body []byte) (batchHeader, []Entry, error) {
+	size, _ := s2.DecodedLen(body) // Decode returns the same error.
+	if size > batch.MaxBodyBytes {
+		return batchHeader{}, nil, fmt.Errorf("body expands to %d bytes, limit is %d", size, batch.MaxBodyBytes)
+	}
+	virtual.Charge(virtual.CodedKilobyte, 1+size>>11) // S2 takes up to half as long as that unit.
+	encoded, err := s2.Decode(nil, body)
+	if err != nil {
+		return batchHeader{}, nil, fmt.Errorf("decompress body of %d bytes: %w", len(body), err)
+	}
+	if virtual.IsEnabled {
+		encoded = virtual.CloneReadOnly(encoded)
+	}
+	return decodeMessage[batchHeader](encoded)
 }
 
 func chargeHashing(entries []Entry) {

@@ -12,12 +12,16 @@ import (
 )
 
 const (
-	// submitPeriod is the least time between two flushes of an origin.
-	submitPeriod = 100 * time.Millisecond
+	// submitPeriod is the least time between two flushes of an origin. idleSubmitPeriod replaces it while the lanes are
+	// nearly idle and all earlier transactions are accepted, for a client that waits for each answer.
+	submitPeriod     = 100 * time.Millisecond
+	idleSubmitPeriod = 2 * time.Millisecond
 	// An origin refuses a transaction if those of its own that wait for a lane and pay as much or more would fill all
 	// lanes for maxBacklogDelay. It refuses any once maxBacklogBytes are in no complete entry.
 	maxBacklogDelay = 500 * time.Millisecond
 	maxBacklogBytes = 32 << 20
+	// It also refuses any above maxLag, where the prices that it knows are stale.
+	maxLag = 3 * targetLag / 2
 	// An origin looks for lost entries after minAuditBlockCount blocks, and doubles that each time it finds some.
 	minAuditBlockCount = 8
 	maxAuditBlockCount = 128
@@ -37,8 +41,9 @@ type origin struct {
 	// backlogPrice is the lowest that the backlog admitted at flushedAt.
 	flushedAt    time.Duration
 	backlogPrice Price
-	// lanePrice and isCutOff are cached until admissionExpiry.
+	// lanePrice, lag and isCutOff are cached until admissionExpiry.
 	lanePrice       Price
+	lag             time.Duration
 	isCutOff        bool
 	admissionExpiry time.Duration
 	// auditSequence was the completeSequence at auditHeight, when auditCount transactions up to it were pending.
@@ -51,7 +56,7 @@ func (o *origin) refreshAdmission() {
 	if now := o.mesh.Now(); now >= o.admissionExpiry {
 		candidates := o.listCandidates()
 		if o.isCutOff, o.admissionExpiry = len(candidates) == 0, now+submitPeriod/2; !o.isCutOff {
-			o.lanePrice = computeLanePrice(candidates)
+			o.lanePrice, o.lag = computeLanePrice(candidates), o.measureLag()
 		}
 	}
 }
@@ -61,6 +66,8 @@ func (o *origin) getMinPrice() (Price, error) {
 	switch backlogBytes := o.byteCount + o.unsealedBytes; {
 	case o.isCutOff:
 		return 0, ErrCutOff
+	case o.lag > maxLag:
+		return 0, fmt.Errorf("%w: batches reach the node %v late, limit is %v", ErrBacklogFull, o.lag, maxLag)
 	case backlogBytes >= maxBacklogBytes:
 		return 0, fmt.Errorf("%w: they have %d bytes, limit is %d", ErrBacklogFull, backlogBytes, maxBacklogBytes)
 	}
@@ -75,7 +82,14 @@ func (o *origin) appendTransaction(transaction []byte, price Price) stream.Seque
 	return sequence
 }
 
-func (o *origin) scheduleFlush() { o.timer.FireWithin(o.flushedAt + submitPeriod - o.mesh.Now()) }
+func (o *origin) scheduleFlush() {
+	period := submitPeriod
+	if o.acceptedSequence == o.sealedSequence && o.stream.GetLastSequence() > o.sealedSequence &&
+		o.capacity.isNearlyIdle() {
+		period = idleSubmitPeriod
+	}
+	o.timer.FireWithin(o.flushedAt + period - o.mesh.Now())
+}
 
 // flushEntries repeats while an entry is incomplete.
 func (o *origin) flushEntries() {
@@ -122,9 +136,16 @@ func (o *origin) addSealedEntries(sealed []stream.Entry, sequences []stream.Sequ
 // acceptTransactions is the only place that lets clients be answered: once a transaction and all its predecessors are
 // at a node in another site.
 func (o *origin) acceptTransactions() {
-	if sequence := o.getReplicatedSequence(); sequence > o.acceptedSequence {
+	sequence := o.getReplicatedSequence()
+	if sequence < o.sealedSequence && o.isStandalone() {
+		sequence = o.sealedSequence
+	}
+	if sequence > o.acceptedSequence {
 		o.acceptedSequence = sequence
 		o.pool.AcceptTransactions(sequence)
+		if o.stream.GetLastSequence() > o.sealedSequence {
+			o.scheduleFlush()
+		}
 	}
 }
 

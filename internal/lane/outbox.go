@@ -21,7 +21,7 @@ const (
 	timeoutPenalty = 30 * time.Second
 	refusalPenalty = time.Second
 	// An acknowledgement costs a packet on each hop. It is requested only if the echo needs over maxEchoDelay beyond
-	// the seal period.
+	// the seal period, or the lanes are nearly idle.
 	maxEchoDelay = 60 * time.Millisecond
 )
 
@@ -38,7 +38,7 @@ type outgoingEntry struct {
 	timeoutCount         int
 	// echo is the last batch in which the entry has returned.
 	echo batch.Reference
-	// isAcknowledged is set while an owner in another site holds the entry.
+	// isAcknowledged is set while an owner in another site, where there is one, holds the entry.
 	isAcknowledged, isComplete bool
 }
 
@@ -127,7 +127,8 @@ func (o *outbox) sendSubmission(lane candidate, outgoing []*outgoingEntry, price
 	}
 	transferTime := lane.roundTrip + computeTransferTime(sumBytes(entries), minTransferRate)
 	queueDelay := min(o.estimateQueueDelay(lane), hardQueueDelay)
-	header := submissionHeader{o.mesh.Random.Uint64(), price, transferTime+queueDelay > maxEchoDelay}
+	needsAcknowledgement := transferTime+queueDelay > maxEchoDelay || o.capacity.isNearlyIdle()
+	header := submissionHeader{o.mesh.Random.Uint64(), price, needsAcknowledgement}
 	if lane.Lane.Owner == o.mesh.Self.ID {
 		isSent = o.owner.queueEntries(classStaked, entries, price, true)
 	} else {
@@ -147,6 +148,7 @@ func (o *outbox) sendSubmission(lane candidate, outgoing []*outgoingEntry, price
 // applyReply verifies at most one signature for each submission.
 func (o *outbox) applyReply(reply replyHeader, isFromOtherSite bool) {
 	var isVerified, isQueued bool
+	isCopySufficient := isFromOtherSite || !o.sites.hasOtherSite()
 	for _, entry := range o.entries {
 		if entry.lane == nil || entry.digest != reply.Digest || entry.digest == (chain.Hash{}) {
 			continue
@@ -155,7 +157,7 @@ func (o *outbox) applyReply(reply replyHeader, isFromOtherSite bool) {
 			isVerified, isQueued = true, reply.Signature != chain.Signature{} &&
 				o.mesh.VerifySignature(entry.lane.Lane.Owner, reply.getSignBytes(o.mesh), reply.Signature)
 		}
-		if entry.digest, entry.isAcknowledged = (chain.Hash{}), isFromOtherSite; !isQueued {
+		if entry.digest, entry.isAcknowledged = (chain.Hash{}), isCopySufficient; !isQueued {
 			entry.lane.avoidedUntil = max(entry.lane.avoidedUntil, o.mesh.Now()+refusalPenalty)
 			entry.detachLane()
 		}

@@ -136,9 +136,10 @@ func (o *owner) sealBatch() {
 	now := o.mesh.Now()
 	o.capacity.refillCredit(now)
 	entries := o.queues.takeEntries(maxEntriesBytes)
-	header := batchHeader{o.capacity.commit.Height, o.isClosing, o.queues.computeStates()}
-	if o.header.Height = header.Height; len(entries) > 0 || header != o.header || now >= o.sealedAt+o.heartbeat {
-		sealed := batch.Seal(o.mesh, o.tip, encodeMessage(header, entries))
+	header := batchHeader{o.capacity.commit.Height, now, o.isClosing, o.queues.computeStates()}
+	o.header.Height, o.header.SealedAt = header.Height, now
+	if len(entries) > 0 || header != o.header || now >= o.sealedAt+o.heartbeat {
+		sealed := batch.Seal(o.mesh, o.tip, encodeBatchBody(header, entries))
 		o.tip, o.header, o.sealedAt, o.heartbeat = sealed.Reference, header, now, computeHeartbeat(header, entries)
 		o.transport.PublishBatch(sealed)
 		if o.deliverBatch(o.tip, header, entries) != nil {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/stream"
 )
@@ -158,9 +160,11 @@ func TestOwnerSealsNoForgedEntry(t *testing.T) {
 func TestFaultyLaneIsDropped(t *testing.T) {
 	large := stream.Entry{Transactions: [][]byte{make([]byte, stream.MaxTransactionBytes)}}
 	for name, body := range map[string][]byte{
-		"truncated header": {1},
-		"malformed entry":  append(encodeMessage(batchHeader{}, nil), 1),
-		"excessive rate":   encodeMessage(batchHeader{}, []Entry{{Encoded: large.AppendEncoding(nil)}}),
+		"corrupt compression": {1},
+		"excessive size":      s2.Encode(nil, make([]byte, batch.MaxBodyBytes+1)),
+		"truncated header":    s2.Encode(nil, []byte{1}),
+		"malformed entry":     s2.Encode(nil, append(encodeMessage(batchHeader{}, nil), 1)),
+		"excessive rate":      encodeBatchBody(batchHeader{}, []Entry{{Encoded: large.AppendEncoding(nil)}}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startChain(t, chainOptions{powers: followerPowers, capacityBytes: 100_000})

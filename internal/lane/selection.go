@@ -93,6 +93,9 @@ func (t *laneTable) listCandidates() []candidate {
 		if next.roundTrip < replicaRoundTrip { // The owner is in this site, so only the batch makes a copy.
 			next.replicationDelay = replicaRoundTrip + min(replicaRoundTrip, maxSealPeriod)
 		}
+		if view.Lane.Owner == t.mesh.Self.ID && t.capacity.isNearlyIdle() { // Other owners acknowledge at once.
+			next.replicationDelay += batchSpacing
+		}
 		if now < view.avoidedUntil || now > view.heardAt+view.heartbeat+heartbeatMargin {
 			avoided = append(avoided, next)
 		} else {

@@ -33,6 +33,8 @@ const (
 	maxHeightLag = 20
 	// rateTolerance is the multiple of its share at which a lane is faulty. Nodes can disagree on the share.
 	rateTolerance = 4
+	// Two clocks drift apart by less than the elapsed time over driftDivisor.
+	driftDivisor = 2000
 )
 
 // laneView is what a node knows of a lane that it follows.
@@ -42,6 +44,8 @@ type laneView struct {
 	// header is that of the last batch, which arrived at heardAt. heartbeat is zero before the first batch.
 	header             batchHeader
 	heardAt, heartbeat time.Duration
+	// clockOffset is the lowest difference between a batch's arrival and its SealedAt, and lag the last one's excess.
+	clockOffset, lag time.Duration
 	// excessBytes is what the lane has sealed beyond rateTolerance.
 	excessBytes int
 	// outstandingBytes have been submitted by this node, which prefers other lanes until avoidedUntil.
@@ -189,6 +193,16 @@ func (t *laneTable) expireLanes() {
 	}
 }
 
+// measureLag returns how much later than at best the median lane arrives. It grows with a queue at any link or core.
+func (t *laneTable) measureLag() time.Duration {
+	lags := []time.Duration{0}
+	for _, view := range t.listOpenLanes() {
+		lags = append(lags, view.lag)
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
+}
+
 // recordBatch returns an error if the lane exceeds its rate by more than an honest owner can.
 func (t *laneTable) recordBatch(view *laneView, header batchHeader, entries []Entry) error {
 	now, byteCount := t.mesh.Now(), sumBytes(entries)
@@ -197,6 +211,11 @@ func (t *laneTable) recordBatch(view *laneView, header batchHeader, entries []En
 	if limit := maxSavedBlockCount*t.capacity.commit.CapacityBytes + batch.MaxBodyBytes; view.excessBytes > limit {
 		return fmt.Errorf("lane exceeds %.0f bytes/s by %d bytes, limit is %d", maxRate, view.excessBytes, limit)
 	}
+	offset := now - header.SealedAt
+	if view.clockOffset += (now - view.heardAt) / driftDivisor; view.heartbeat == 0 || offset < view.clockOffset {
+		view.clockOffset = offset
+	}
+	view.lag = offset - view.clockOffset
 	view.header, view.heardAt, view.heartbeat = header, now, computeHeartbeat(header, entries)
 	t.capacity.observedBytes += byteCount
 	return nil

@@ -74,7 +74,7 @@ func (n *node) openPool() error {
 		opened, err := n.mesh.OpenPool(pool.Options{
 			Config: n.config.Mempool, Application: n.application, Blocks: n.store, FS: n.env.FS, Logger: n.env.Logger,
 			DataDirectory: dataDirectory, HashesPath: hashesPath, IsCurrent: n.isCurrent, HasKey: n.hasKey,
-		})
+		}, n.store)
 		if err == nil {
 			n.pool = lanePool{opened}
 		}

@@ -9,7 +9,9 @@ const (
 	// maxChildCount bounds the children of a lane that a node invites. It accepts further repairs within its capacity.
 	maxChildCount = 8
 	// maxUplinkShare is the part of the uplink for all children, apart from reserved and guarded ones.
-	maxUplinkShare = 0.5
+	maxUplinkShare = 0.6
+	// invitedShare is the part of the capacity that a node offers. The remainder is for repairs.
+	invitedShare = 0.8
 	// invitedCopyCount bounds the invited children, in copies of all lanes. The mean over a network is one.
 	invitedCopyCount = 2.5
 	// Above maxLoad, a node serves at most overloadedCopyCount copies.
@@ -65,7 +67,7 @@ func (t *Trees) computeCapacity() float64 {
 // computeInvitedRate returns the served rate up to which the node offers slots. Few or idle lanes cost little, so they
 // may have maxChildCount children.
 func (t *Trees) computeInvitedRate() float64 {
-	return min(t.computeCapacity(), max(invitedCopyCount*t.budget.laneRate, maxChildCount*minLaneRate))
+	return min(invitedShare*t.computeCapacity(), max(invitedCopyCount*t.budget.laneRate, maxChildCount*minLaneRate))
 }
 
 func (t *Trees) computeCost() time.Duration {

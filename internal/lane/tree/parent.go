@@ -7,8 +7,7 @@ import (
 )
 
 const (
-	// repairDelay is how long a parent may take to deliver a batch that another peer has reported. It grows by
-	// duplicateBackoff times the share of duplicates, because repairs only add to the queue of a saturated node.
+	// repairDelay is how long a parent may take to deliver a batch that another peer has reported.
 	repairDelay      = 150 * time.Millisecond
 	duplicateBackoff = 10
 	// skipDelay is how long after a new connection a node waits for others, whose peers may retain its next batch,
@@ -79,9 +78,14 @@ func (e *edge) computeHandicap() time.Duration {
 	return min(maxHandicap, max(0, computeLoadCost(e.lane.parent.peer.Load)-computeLoadCost(e.peer.Load)))
 }
 
+// scaleByDuplicates lengthens a timeout, because further subscriptions only add to the queues that cause duplicates.
+func (t *Trees) scaleByDuplicates(timeout time.Duration) time.Duration {
+	return time.Duration(float64(timeout) * (1 + duplicateBackoff*t.duplicateShare))
+}
+
 // computeRepairTime returns when a repair may start over an edge that is ahead.
 func (t *Trees) computeRepairTime(source *edge) time.Duration {
-	delay := time.Duration(float64(repairDelay) * (1 + duplicateBackoff*t.duplicateShare))
+	delay := t.scaleByDuplicates(repairDelay)
 	repairAt := source.awaitedSince
 	if parent := source.lane.parent; parent != nil && parent.peer.IsUsable() {
 		repairAt += delay
@@ -118,7 +122,7 @@ func (t *Trees) repairLane(followed *lane) {
 	if candidate := followed.candidate; candidate != nil && candidate.hasEarlyArrival() {
 		repairAt = max(repairAt, followed.advancedAt+candidate.peer.getAnswerTimeout())
 	} else if candidate != nil && candidate.isRepair {
-		repairAt = max(repairAt, candidate.activeAt+candidate.peer.getAnswerTimeout())
+		repairAt = max(repairAt, candidate.activeAt+t.scaleByDuplicates(candidate.peer.getAnswerTimeout()))
 	}
 	switch {
 	case repairAt <= now:
@@ -187,7 +191,7 @@ func (t *Trees) startTrials() {
 	now := t.mesh.Now()
 	for range maxTrialCount {
 		var best *edge
-		bestGain := time.Duration(float64(minTrialGain) * (1 + duplicateBackoff*t.duplicateShare))
+		bestGain := t.scaleByDuplicates(minTrialGain)
 		for _, followed := range t.lanes {
 			if followed.parent == nil || followed.candidate != nil {
 				continue

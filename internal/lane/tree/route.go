@@ -36,18 +36,10 @@ func (p path) addHop(peer *mesh.Peer) path {
 	}
 }
 
-// findNextHop returns the owner if that is a peer, and otherwise the peer that delivered the last batch, or nil.
+// findNextHop returns the peer that delivered the last batch, or nil. Even a connection to the owner is no substitute:
+// batches prove a link several times a second, and statuses take up to 2 s to show a cut.
 func (t *Trees) findNextHop(followed *lane) (*mesh.Peer, time.Duration) {
-	if followed == nil || followed.Lane.Owner == t.mesh.Self.ID {
-		return nil, 0
-	}
-	if owner := t.mesh.FindPeer(followed.Lane.Owner); owner != nil && owner.IsUsable() {
-		if t.neighbors[owner.Index].findEdge(followed.Lane) == nil {
-			return nil, 0
-		}
-		return owner, path{}.addHop(owner).delay
-	}
-	if followed.upstream == nil || !followed.upstream.peer.IsUsable() {
+	if followed == nil || followed.upstream == nil || !followed.upstream.peer.IsUsable() {
 		return nil, 0
 	}
 	return followed.upstream.peer.Peer, followed.path.delay

@@ -5,16 +5,18 @@ import (
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/lane/tree"
 	"github.com/haltsafe/haltsafe/internal/pool"
+	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 // OpenPool returns the node's pool, and registers its lanes. It is called once, before Run.
-func (n *Network) OpenPool(options pool.Options) (*pool.Pool, error) {
+func (n *Network) OpenPool(options pool.Options, blocks *store.Store) (*pool.Pool, error) {
 	return pool.Open(options, pool.Network{
 		Host: n.host, Post: n.loop.Post,
 		NewLanes: func(receiver lane.Pool) lane.Service {
-			return lane.New(n.loop.Mesh, receiver, func(listener batch.Listener) batch.Transport {
+			lanes := lane.New(n.loop.Mesh, receiver, func(listener batch.Listener) batch.Transport {
 				return tree.New(n.loop.Mesh, listener)
 			})
+			return &seededLanes{Service: lanes, mesh: n.loop.Mesh, blocks: blocks}
 		},
 		OnBatch: n.blocks.protocol.AddBatch,
 	})

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app"
@@ -15,10 +16,7 @@ const (
 	maxDuplicateDelay = 30 * time.Second
 )
 
-var (
-	defects     = [...]Defect{DefectBadSignature, DefectOverdraft, DefectTruncated, DefectWrongChain}
-	memoPadding = make([]byte, transaction.MaxMemoSize)
-)
+var defects = [...]Defect{DefectBadSignature, DefectOverdraft, DefectTruncated, DefectWrongChain}
 
 // arrival is a signed transaction with its description.
 type arrival struct {
@@ -34,6 +32,8 @@ type generator struct {
 	domain      transaction.Domain
 	wrongDomain transaction.Domain
 	nextNonces  []uint64
+	// memoSource makes memos incompressible, so that a transaction's size is its cost on a link.
+	memoSource *rand.ChaCha8
 
 	tick int64
 	// The credits carry fractions of an arrival over to the next tick.
@@ -50,6 +50,7 @@ func newGenerator(config *Config) *generator {
 		domain:           transaction.NewDomain(config.ChainID),
 		wrongDomain:      transaction.NewDomain(config.ChainID + "-other"),
 		nextNonces:       make([]uint64, traffic.Accounts),
+		memoSource:       rand.NewChaCha8([32]byte{}),
 		duplicatesByTick: map[int64][]arrival{},
 	}
 }
@@ -85,7 +86,9 @@ func (g *generator) generateTick(start time.Time) (arrivals, duplicates []arriva
 }
 
 func (g *generator) drawMemo() []byte {
-	return memoPadding[:min(max(0, g.DrawSize()-transaction.TransferSize), len(memoPadding))]
+	memo := make([]byte, min(max(0, g.DrawSize()-transaction.TransferSize), transaction.MaxMemoSize))
+	_, _ = g.memoSource.Read(memo) // It never fails.
+	return memo
 }
 
 // createTransfer draws a transfer. An invalid one carries the sender's next

@@ -3,11 +3,15 @@
 package meshbench
 
 import (
+	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/stream"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 )
@@ -16,8 +20,8 @@ const (
 	numberBytes   = 4
 	blockInterval = time.Second
 	maxBlockBytes = 4 << 20
-	// capacityBytes leaves blocks room to drain a backlog.
-	capacityBytes = maxBlockBytes * 5 / 8
+	// capacityBytes is above what small machines carry, so that the lanes must find their own limit.
+	capacityBytes = maxBlockBytes
 )
 
 // record is the history of one transaction. Its times are nanoseconds since the start of the nodes, or zero.
@@ -55,13 +59,23 @@ type ledger struct {
 	counters map[string]float64
 }
 
-func encodeTransaction(number, size int) []byte {
-	transaction := make([]byte, min(max(size, numberBytes), stream.MaxTransactionBytes))
-	binary.BigEndian.PutUint32(transaction, uint32(number))
-	return transaction
+// encodeTransaction returns what compresses like a transfer of package load: its fields, and then random bytes for the
+// memo, the hint and the signature. The number replaces the last of those.
+func (b *bench) encodeTransaction(number, sender int) []byte {
+	senderKey, target := sha256.Sum256(fmt.Append(nil, sender)), sha256.Sum256(fmt.Append(nil, -b.sampler.DrawAccount()-1))
+	b.nonces[sender]++
+	fields := binary.BigEndian.AppendUint64(append([]byte("\x01\x01mesh"), senderKey[:]...), b.nonces[sender])
+	fields = append(binary.BigEndian.AppendUint64(fields, 1+b.random.Uint64N(10)), target[:transaction.AddressSize]...)
+	encoded := make([]byte, min(max(b.sampler.DrawSize(), transaction.TransferSize), stream.MaxTransactionBytes))
+	_, _ = cryptorand.Read(encoded) // It never fails.
+	copy(encoded, binary.BigEndian.AppendUint64(fields, 1+b.random.Uint64N(1000)))
+	binary.BigEndian.PutUint32(encoded[len(encoded)-numberBytes:], uint32(number))
+	return encoded
 }
 
-func decodeNumber(transaction []byte) int { return int(binary.BigEndian.Uint32(transaction)) }
+func decodeNumber(encoded []byte) int {
+	return int(binary.BigEndian.Uint32(encoded[len(encoded)-numberBytes:]))
+}
 
 func (l *ledger) getTime() time.Duration { return time.Since(l.startedAt) }
 

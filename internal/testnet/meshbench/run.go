@@ -54,6 +54,7 @@ type bench struct {
 	sampler *load.Sampler
 	// origins holds the node to which each account submits, or nil.
 	origins []*member
+	nonces  []uint64
 	// offerCredit carries a fraction of a transaction over to the next tick.
 	offerCredit  float64
 	offeredCount int
@@ -66,7 +67,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		b := &bench{
 			Options: options, network: network, random: rand.New(rand.NewPCG(uint64(seed), 1)),
 			sampler: load.NewSampler(traffic, seed), origins: make([]*member, traffic.Accounts),
-			ledger: ledger{counters: map[string]float64{}},
+			nonces: make([]uint64, traffic.Accounts), ledger: ledger{counters: map[string]float64{}},
 		}
 		report, err = b.runScenario(ctx)
 	})
@@ -187,8 +188,9 @@ func (b *bench) offerLoad(offset time.Duration) {
 	for b.offerCredit += b.sampler.GetRate(offset) * tickInterval.Seconds(); b.offerCredit >= 1; b.offerCredit-- {
 		b.offeredCount++
 		b.ledger.records[b.offeredCount].offeredAt = b.ledger.getTime()
-		origin := b.selectOrigin(b.sampler.DrawAccount())
-		offers[origin] = append(offers[origin], encodeTransaction(b.offeredCount, b.sampler.DrawSize()))
+		sender := b.sampler.DrawAccount()
+		origin := b.selectOrigin(sender)
+		offers[origin] = append(offers[origin], b.encodeTransaction(b.offeredCount, sender))
 	}
 	for origin, transactions := range offers {
 		origin.postEvent(func(current *pool) { current.offerTransactions(transactions) })
