@@ -33,9 +33,16 @@ type Params struct {
 	updated *cmttypes.ConsensusParams
 }
 
-// DefaultParams returns a block a second of at most 2 MiB.
+// DefaultParams returns the values of those that a genesis file omits. They enter its hash, so they never change.
 func DefaultParams() Params {
 	return Params{BlockIntervalMs: 1000, MaxBlockBytes: 2 << 20, MaxEvidenceAgeBlocks: 100_000}
+}
+
+// NewChainParams returns the parameters that a new chain's genesis file states.
+func NewChainParams() Params {
+	params := DefaultParams()
+	params.MaxBlockBytes = newChainBlockBytes
+	return params
 }
 
 // GetGenesisParams returns the part of p that a genesis file can state.
