@@ -78,9 +78,11 @@ func (l *ledger) loadPeerRecords() ([]streamlog.Record, error) {
 func (l *ledger) addPeerItems(records []streamlog.Record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	savedStream := []uint64{0}
 	for _, record := range records {
 		if hash := sha256.Sum256(record.Transaction); record.Height >= l.height && l.byHash[hash] == nil {
-			l.addItem(record.Transaction, hash).wasSaved = true
+			added := l.addItem(record.Transaction, hash)
+			added.wasSaved, added.streams = true, savedStream
 		}
 	}
 }

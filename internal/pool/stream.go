@@ -26,8 +26,11 @@ type streamFields struct {
 	checkedFor, gas int64
 	// refusalCount is the number of consecutive checks that have refused the item.
 	refusalCount uint8
-	// isPassed is set once a block has taken a later item.
-	isPassed bool
+	// passCount blocks have taken a later item or none. isOvertaken is set for a local item after the former.
+	passCount   uint8
+	isOvertaken bool
+	// streams holds the incarnations that have delivered the item.
+	streams []uint64
 }
 
 // receivedEntry is what an entry holds that no block up to height does.
@@ -35,6 +38,8 @@ type receivedEntry struct {
 	transactions [][]byte
 	hashes       []chain.Hash
 	height       int64
+	// incarnation has one element.
+	incarnation []uint64
 }
 
 // streamPool is the policy for a plain ABCI application. Its items are in order of release, in which the application
@@ -53,8 +58,8 @@ type streamPool struct {
 	maxBlockGas   int64
 	// emptyBlockCount is the number of consecutive blocks that took no item.
 	emptyBlockCount int
-	// passedBytes is the moving average of the local bytes that a block passes over.
-	passedBytes        float64
+	// overtakenBytes is the moving average of the local bytes that a block overtakes.
+	overtakenBytes     float64
 	isCongested        bool
 	propagationTimeout time.Duration
 }
@@ -93,7 +98,8 @@ func (s *streamPool) receiveDeliveries() {
 		virtual.Charge(virtual.PooledTransaction, len(delivered.hashes))
 		for _, entry := range delivered.entries {
 			count := len(entry.Transactions)
-			s.receiveEntry(entry, receivedEntry{entry.Transactions, delivered.hashes[:count], entry.Height})
+			s.receiveEntry(entry, receivedEntry{entry.Transactions, delivered.hashes[:count], entry.Height,
+				[]uint64{entry.Incarnation}})
 			delivered.hashes = delivered.hashes[count:]
 		}
 	}
@@ -127,6 +133,7 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 				known.addedAt = s.clock // Its origin's clock may be behind.
 			}
 			known.isDelivered = true
+			known.addStream(next.incarnation)
 		}
 	}
 }
@@ -135,7 +142,7 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 // releases the mutex while it searches.
 func (s *streamPool) removeCommitted(received *receivedEntry) (isComplete bool) {
 	for received.height < s.height {
-		remaining := receivedEntry{height: s.height}
+		remaining := receivedEntry{height: s.height, incarnation: received.incarnation}
 		s.mutex.Unlock()
 		var err error
 		for index := 0; index < len(received.hashes) && err == nil; index++ {
@@ -171,18 +178,19 @@ func (s *streamPool) applyBlock(state *chain.State, block Block, isCurrent bool)
 	s.advanceState(state, isCurrent)
 }
 
-// markPassed marks the items before the last of a block.
+// markPassed counts a pass for the items before the last of a block, or for all if it has none.
 func (s *streamPool) markPassed(committed []*item) {
-	passedCount, localBytes := 0, 0
+	passed, localBytes := s.items, 0
 	if len(committed) > 0 {
-		passedCount = slices.Index(s.items, committed[len(committed)-1])
+		passed = s.items[:slices.Index(s.items, committed[len(committed)-1])]
 	}
-	for _, pending := range s.items[:passedCount] {
-		if pending.isSubmitted() && !pending.isPassed {
-			pending.isPassed, localBytes = true, localBytes+len(pending.transaction)
+	for _, pending := range passed {
+		pending.passCount = min(pending.passCount+1, omittedPassCount)
+		if len(committed) > 0 && pending.isSubmitted() && !pending.isOvertaken {
+			pending.isOvertaken, localBytes = true, localBytes+len(pending.transaction)
 		}
 	}
-	s.passedBytes += (float64(localBytes) - s.passedBytes) / drainSmoothingBlocks
+	s.overtakenBytes += (float64(localBytes) - s.overtakenBytes) / drainSmoothingBlocks
 }
 
 // skipBlocks suspends the local items until the skipped blocks are searched, and discards all others.
@@ -227,11 +235,11 @@ func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
 // listWaitingLocalItems leaves out what proposers have refused or omitted. If that is most of the recent
 // transactions, the waiting ones will take no space in blocks either.
 func (s *streamPool) listWaitingLocalItems() []*item {
-	if s.emptyBlockCount >= omittingBlockCount || s.passedBytes > s.drainBytes {
+	if s.emptyBlockCount >= omittingBlockCount || s.overtakenBytes > s.drainBytes {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.localItems), func(local *item) bool {
-		return local.isPassed || local.isSuspended()
+		return local.isOvertaken || local.isSuspended()
 	})
 }
 

@@ -18,9 +18,7 @@ import (
 
 const (
 	// A proposal waits for the checks for a quarter of a block interval, and at least minCheckTimeout.
-	// firstCheckTimeout bounds its further wait for one valid item, without which every block would be empty.
-	minCheckTimeout   = 100 * time.Millisecond
-	firstCheckTimeout = 10 * time.Second
+	minCheckTimeout = 100 * time.Millisecond
 	// After promptRetryCount refusals, an item is checked only once in retryIntervalBlocks.
 	promptRetryCount    = 3
 	retryIntervalBlocks = 16
@@ -123,47 +121,6 @@ func (s *streamPool) applyCheck(checked *item, response *abcitypes.ResponseCheck
 	if checked.isSubmitted() && (!checked.local.wasSuspended || s.clock-checked.local.submittedAt >= resumedGraceBlocks) {
 		s.dropItem(checked, DropInvalid, describeCode(response.Code, response.Log))
 	}
-}
-
-// reapItems takes only checked items, and checks more while there is time.
-func (s *streamPool) reapItems(maxBytes int) (transactions [][]byte, hashes []chain.Hash) {
-	startTime := time.Now()
-	s.receiveDeliveries()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	height, maxGas := s.height, s.maxBlockGas
-	for index := 0; index < len(s.items) && maxBytes > 0; {
-		if index >= s.checkedCount {
-			timeout := s.checkTimeout
-			if len(transactions) == 0 {
-				timeout += firstCheckTimeout
-			}
-			if time.Since(startTime) > timeout || !s.checkWithoutMutex() || s.height != height {
-				break
-			}
-			continue
-		}
-		next := s.items[index]
-		if index++; next.isRemoved || !next.isDelivered || next.refusalCount > 0 || next.gas > s.maxBlockGas {
-			continue
-		}
-		if maxGas -= next.gas; maxGas < 0 {
-			break
-		}
-		maxBytes -= next.getBlockBytes()
-		transactions, hashes = append(transactions, next.transaction), append(hashes, next.hash)
-	}
-	return transactions, hashes
-}
-
-// checkWithoutMutex releases the ledger's mutex for one check, and reports whether the application has answered.
-func (s *streamPool) checkWithoutMutex() bool {
-	s.mutex.Unlock()
-	defer s.mutex.Lock()
-	s.checkMutex.Lock()
-	defer s.checkMutex.Unlock()
-	_, err := s.checkNextItem(context.Background())
-	return err == nil
 }
 
 // checkTransaction follows the checks, before which it could use up the nonce of a pending transaction.

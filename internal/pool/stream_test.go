@@ -172,6 +172,22 @@ func TestOnlyABacklogThatBlocksTakeInOrderIsCongestion(t *testing.T) {
 	}
 }
 
+func TestOmittedBacklogLeavesRoomForOtherOrigins(t *testing.T) {
+	const blockBytes = 4 * (1 + blockOverheadBytes)
+	node, _ := openPlainNode(t)
+	node.deliverTexts(1, "a", "b", "c", "d", "e", "f")
+	node.deliverTexts(1, "f", "g") // The second follows one of the backlog.
+	node.deliverTexts(1, "x")
+	for range omittedPassCount {
+		require.Equal(t, []string{"a", "b", "c", "d"}, node.reapTexts(blockBytes))
+		node.commitBlock()
+	}
+	require.Equal(t, []string{"a", "b", "x"}, node.reapTexts(blockBytes))
+	node.commitBlock("x")
+	node.deliverTexts(1, "y")
+	require.Equal(t, []string{"a", "b", "y"}, node.reapTexts(blockBytes))
+}
+
 func TestConsecutiveSequencesAreAcceptedAcrossCommits(t *testing.T) {
 	node := openNode(t, newOptions(&sequenceApplication{}))
 	var committer sync.WaitGroup
