@@ -38,13 +38,6 @@ func DefaultParams() Params {
 	return Params{BlockIntervalMs: 1000, MaxBlockBytes: 2 << 20, MaxEvidenceAgeBlocks: 100_000}
 }
 
-// NewChainParams returns the parameters that a new chain's genesis file states.
-func NewChainParams() Params {
-	params := DefaultParams()
-	params.MaxBlockBytes = newChainBlockBytes
-	return params
-}
-
 // GetGenesisParams returns the part of p that a genesis file can state.
 func (p Params) GetGenesisParams() Params {
 	p.updated = nil

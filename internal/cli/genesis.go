@@ -15,6 +15,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node"
 )
 
 func newGenesisCommand() *cobra.Command {
@@ -41,6 +42,7 @@ func newGenesisCommand() *cobra.Command {
 			return errors.New("entry files are for the built-in application, not for --external-app")
 		}
 		genesis := chain.NewGenesis(*chainID, time.Now().UTC().Truncate(time.Second))
+		genesis.Params = node.NewChainParams()
 		appState := app.NewGenesisState()
 		for _, text := range *validators {
 			validator, description, err := parseGenesisValidator(text)

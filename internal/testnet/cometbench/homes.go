@@ -87,7 +87,7 @@ func writeHomes(
 		ChainID: "cometbft-benchmark", GenesisTime: time.Now(), ConsensusParams: cmttypes.DefaultConsensusParams(),
 	}
 	genesis.ConsensusParams.Block = cmttypes.BlockParams{
-		MaxBytes: chain.NewChainParams().MaxBlockBytes, MaxGas: settings.maxGas,
+		MaxBytes: chain.DefaultParams().MaxBlockBytes, MaxGas: settings.maxGas,
 	}
 	homes, files := make([]home, len(powers)), map[string]any{}
 	for index, power := range powers {

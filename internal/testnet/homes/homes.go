@@ -137,7 +137,7 @@ func (g *generator) writeGenesis(accounts *load.Accounts) error {
 	}
 	genesis := &chain.Genesis{
 		Version: chain.GenesisVersion, RulesVersion: chain.NewestRules,
-		ChainID: ChainID, Time: genesisTime, Params: chain.NewChainParams(),
+		ChainID: ChainID, Time: genesisTime, Params: node.NewChainParams(),
 		Validators: g.validators, AppState: appState,
 	}
 	if g.EditGenesis != nil {
