@@ -129,6 +129,7 @@ func (n *node) sendRecovery(recovery client.Recovery) {
 	}
 	n.mesh.SendMessage(routing.Message{
 		Topic: routing.RecoveryTopic, From: recovery.From, To: recovery.To, Payload: recovery.Payload,
+		IsVeto: recovery.IsVeto,
 	})
 }
 

@@ -27,8 +27,8 @@ const (
 	classBroadcast
 	// classLiveBroadcast is a broadcast at a node that has just seen a quorum vote. No halt proof can complete then.
 	classLiveBroadcast
-	// classSibling is the flooded copy of a message to the origin's own validator, such as a veto.
-	classSibling
+	// classVeto is the flood of a veto. A node sends about 12 a second for a few seconds after it has met a clone.
+	classVeto
 )
 
 type limit struct {
@@ -39,10 +39,10 @@ type limit struct {
 // memberLimits apply to each node of a validator, and outsiderLimits to all other origins together.
 var (
 	memberLimits = [...]limit{
-		classDirected: {400, 4000}, classBroadcast: {10, 80}, classLiveBroadcast: {0.25, 8}, classSibling: {4, 64},
+		classDirected: {400, 4000}, classBroadcast: {10, 80}, classLiveBroadcast: {0.25, 8}, classVeto: {6, 256},
 	}
 	outsiderLimits = [...]limit{
-		classDirected: {20, 200}, classBroadcast: {2, 20}, classLiveBroadcast: {0.25, 8}, classSibling: {1, 16},
+		classDirected: {20, 200}, classBroadcast: {2, 20}, classLiveBroadcast: {0.25, 8}, classVeto: {1, 16},
 	}
 )
 

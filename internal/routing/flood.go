@@ -51,8 +51,10 @@ func (r *Router) SetChainLive(isLive bool) { r.isChainLive = isLive }
 
 func (r *Router) classifyFlood(message *signedMessage) (_ class, isFlooded bool) {
 	switch {
+	case message.IsVeto:
+		return classVeto, true
 	case message.To != chain.Address{}:
-		return classSibling, message.Topic == RecoveryTopic && slices.Contains(message.origin.Validators, message.To)
+		return classDirected, false
 	case r.isChainLive:
 		return classLiveBroadcast, true
 	}
@@ -73,7 +75,7 @@ func (r *Router) handleFlooded(from *mesh.Peer, message *signedMessage) error {
 	if !isFlooded {
 		return fmt.Errorf("flooded message of topic %d is addressed to validator %v", message.Topic, message.To)
 	}
-	if class != classSibling && from.ID == message.origin.Node &&
+	if class != classVeto && from.ID == message.origin.Node &&
 		!r.peerLimiters[from.Index].AllowN(r.mesh.GetClock(), 1) {
 		return fmt.Errorf("peer starts over %d broadcasts a second", maxPeerBroadcastRate)
 	}

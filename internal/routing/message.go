@@ -28,6 +28,8 @@ type Message struct {
 	// From is one of the sending node's keys, or zero if it has none. To is zero for all nodes.
 	From, To chain.Address
 	Payload  []byte
+	// IsVeto marks what a clone of the sender's signer must see. It is flooded under a budget of its own.
+	IsVeto bool
 	// Origins has all keys of the sending node. It is set on delivery, and must not be modified.
 	Origins []chain.Address
 }
@@ -36,6 +38,7 @@ type Message struct {
 type header struct {
 	Signature chain.Signature
 	Topic     Topic
+	IsVeto    bool
 	From, To  chain.Address
 	// Incarnation is random per start of the origin, and Sequence counts its messages.
 	Incarnation, Sequence uint64

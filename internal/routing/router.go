@@ -2,8 +2,8 @@
 // by its origin, and charged to the origin's budget at every hop. Delivery is best effort, so senders repeat.
 //
 // The feeds flood a broadcast. Any other message takes two paths to each node of its validator: by a distance-vector
-// table, and back along that node's last flood if there was one. A recovery message to the origin's own validator is
-// flooded as well, since a veto must reach a clone whatever the tables say. The package is pure. See
+// table, and back along that node's last flood if there was one. A veto is flooded as well, since it must reach a
+// clone whatever the tables say. The package is pure. See
 // docs/design/statements.md.
 package routing
 
@@ -103,7 +103,7 @@ func (r *Router) Send(message Message) error {
 	}
 	r.sequence++
 	signed := signMessage(r.mesh, r.own, header{
-		Topic: message.Topic, From: message.From, To: message.To,
+		Topic: message.Topic, IsVeto: message.IsVeto, From: message.From, To: message.To,
 		Incarnation: r.incarnation, Sequence: r.sequence, Height: r.directory.State.Height,
 	}, message.Payload)
 	if _, err := decodeMessage(r.own, signed.encoded); err != nil { // Peers would disconnect this node.

@@ -1,7 +1,9 @@
 package routing
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,8 +78,9 @@ func (c *cluster) addNode(validatorIndexes ...int) *testNode {
 }
 
 func (c *cluster) sendMessage(from *testNode, topic Topic, to chain.Address, payload string) {
+	message := Message{Topic: topic, To: to, Payload: []byte(payload), IsVeto: strings.HasSuffix(payload, "veto")}
 	from.Call(func() {
-		if err := from.Send(Message{Topic: topic, To: to, Payload: []byte(payload)}); err != nil {
+		if err := from.Send(message); err != nil {
 			c.Fatal(err)
 		}
 	})
@@ -187,18 +190,27 @@ func TestAnswersAndVetoPassLyingRoutes(t *testing.T) {
 }
 
 func TestExhaustedBudgetsDelayNoVeto(t *testing.T) {
-	// The clone has the key of the original, and each floods everything but vetoes.
+	// The original uses up its other budgets, and the node of its clone that of vetoes.
 	c := newLine(t, 2, []int{0}, []int{1}, nil, []int{0})
 	original, clone := c.nodes[0], c.nodes[3]
 	for range 5000 {
 		c.sendMessage(original, RecoveryTopic, c.getAddress(1), "flood")
-		c.sendMessage(clone, RecoveryTopic, c.getAddress(0), "flood")
+		c.sendMessage(clone, RecoveryTopic, c.getAddress(0), "false veto")
 	}
 	for range 500 {
 		c.sendMessage(original, RecoveryTopic, chain.Address{}, "flood")
 	}
 	c.sendMessage(original, RecoveryTopic, c.getAddress(0), "veto")
 	c.expectDelivery(200*time.Millisecond, "veto", original, clone)
+	// The vetoes of several keys go to all nodes, on a live chain too.
+	for _, n := range c.nodes {
+		n.SetChainLive(true)
+	}
+	for index := range 10 * 12 {
+		payload := fmt.Sprint(index, " veto")
+		c.sendMessage(original, RecoveryTopic, chain.Address{}, payload)
+		c.expectDelivery(time.Second/12, payload, c.nodes...)
+	}
 }
 
 func TestFloodUsesOnlyBudgetOfItsNode(t *testing.T) {

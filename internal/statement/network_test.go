@@ -35,21 +35,21 @@ type testNode struct {
 
 type cluster struct {
 	*meshtest.Network
-	*testing.T
+	testing.TB
 	state *chain.State
 	nodes []*testNode
 }
 
 // newCluster has no nodes, and validators of equal power.
-func newCluster(t *testing.T, seed uint64, validatorCount int) *cluster {
+func newCluster(t testing.TB, seed uint64, validatorCount int) *cluster {
 	state := chaintest.NewChain(slices.Repeat([]int64{10}, validatorCount)...).State
-	c := &cluster{Network: meshtest.NewNetwork(seed), T: t, state: state}
-	c.Network.Run(time.Minute) // A boot clock does not start at zero.
+	c := &cluster{Network: meshtest.NewNetwork(seed), TB: t, state: state}
+	c.Run(time.Minute) // A boot clock does not start at zero.
 	return c
 }
 
 // newMesh has a node for each validator.
-func newMesh(t *testing.T, seed uint64, validatorCount, dialCount int) *cluster {
+func newMesh(t testing.TB, seed uint64, validatorCount, dialCount int) *cluster {
 	c := newCluster(t, seed, validatorCount)
 	for index := range validatorCount {
 		c.addNode(index)
@@ -145,7 +145,7 @@ func (c *cluster) measureLoad(duration time.Duration, nodes []*testNode) (bytes,
 	for _, n := range nodes {
 		n.SentBytes, n.checkCount = 0, 0
 	}
-	c.Network.Run(duration)
+	c.Run(duration)
 	for _, n := range nodes {
 		byteCounts, checkCounts = append(byteCounts, n.SentBytes), append(checkCounts, n.checkCount)
 	}

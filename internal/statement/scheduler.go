@@ -72,7 +72,8 @@ func (p *Protocol) observeWave(added *wave) bool {
 	p.roundTimes = [2]time.Duration{min(p.roundTimes[1], added.signedAfter), added.signedAfter}
 	p.Reachability.waveAge = p.options.ReadClock() - added.signedAfter
 	chance := float64(p.mesh.Self.Power) / float64(p.mesh.Self.TotalPower)
-	if _, demandCount := p.countPeers(); demandCount == 0 {
+	// A node that asks alone has no other to rely on. Its peers' demand takes a while to become known.
+	if _, demandCount := p.countPeers(); demandCount == 0 && added.admittedAt-p.demandStartedAt > roundPeriod {
 		chance = 1
 	}
 	// Its time avoids the next round's wave, with which it would compete for the nodes' answers.

@@ -13,14 +13,14 @@ import (
 
 func TestStatementsKeepGateOpenAtBareQuorum(t *testing.T) {
 	c := newMesh(t, 1, 45, 6)
-	c.Network.Run(2 * time.Second)
+	c.Run(2 * time.Second)
 	for _, n := range c.nodes[31:] {
 		n.SetSilent(true)
 	}
 	voters := c.nodes[:31]
 	setDemand(voters...)
 	c.waitForStatements(3*time.Second, voters, voters)
-	c.Network.Run(3 * time.Second)
+	c.Run(3 * time.Second)
 	if c.RunUntil(8*time.Second, func() bool { return c.findOldestAge(voters, voters) >= gateBound }) {
 		t.Errorf("a statement has reached age %v, expected under %v", c.findOldestAge(voters, voters), gateBound)
 	}
@@ -39,7 +39,7 @@ func TestLoadIsIndependentOfAskers(t *testing.T) {
 		c.addNode()
 	}
 	c.ConnectRandomly(4, identitytest.GetRoundTrip)
-	c.Network.Run(2 * time.Second)
+	c.Run(2 * time.Second)
 	if _, checks := c.measureLoad(time.Second, c.nodes); checks != 0 {
 		t.Errorf("a node verifies %d signatures a second without demand, expected none", checks)
 	}
@@ -58,7 +58,7 @@ func TestFollowerAloneGetsStatementsOverLineOfLinks(t *testing.T) {
 			c.Connect(c.nodes[n.Index-1].Node, n.Node, 20*time.Millisecond)
 		}
 	}
-	c.Network.Run(8 * time.Second)
+	c.Run(8 * time.Second)
 	askedAt := c.Now()
 	setDemand(c.nodes[0])
 	c.waitForStatements(time.Second, c.nodes[:1], c.nodes)
@@ -84,7 +84,7 @@ func TestRefuseReplayedStatementsOfAbsentValidator(t *testing.T) {
 	absent.Kill()
 	liar.isLying = true
 	for range 20 {
-		c.Network.Run(time.Second)
+		c.Run(time.Second)
 		replayer.Call(func() {
 			for _, to := range replayer.Mesh.GetPeers() {
 				replayer.sendStatements(to, KindForwardedStatements, 0, old)
@@ -126,7 +126,7 @@ func TestCanVoteNeedsSignerAnswerAfterWave(t *testing.T) {
 	for _, index := range []int{1, 2} {
 		stoppedAt := c.Now()
 		voter.signerStopTimes[c.getAddress(index)] = stoppedAt
-		c.Network.Run(6 * time.Second)
+		c.Run(6 * time.Second)
 		statement, votingTime := asker.latest[c.getAddress(index)], asker.votingTimes[c.getAddress(index)]
 		if votingTime > stoppedAt || statement.SignedAfter < stoppedAt {
 			t.Errorf("key %d can vote at %v and has stated %+v; its signer stopped at %v", index, votingTime, statement,
@@ -143,7 +143,7 @@ func TestSignExpiredBoundAsUnknown(t *testing.T) {
 	c.nodes[1].setStatements(core.Statement{PrecommitBound: 8, CanVote: true, BoundExpiry: c.Now() + 3*time.Second})
 	setDemand(c.nodes...)
 	for _, expected := range []int64{8, core.UnknownBound} {
-		c.Network.Run(2500 * time.Millisecond)
+		c.Run(2500 * time.Millisecond)
 		if bound := c.nodes[0].latest[c.getAddress(1)].PrecommitBound; bound != expected {
 			t.Errorf("PrecommitBound is %d, expected %d", bound, expected)
 		}
@@ -208,7 +208,7 @@ func TestFloodedWavesAddLittleToLiveChain(t *testing.T) {
 	for _, n := range c.nodes[:4] {
 		c.floodWaves(n, beaconInterval, false)
 	}
-	c.Network.Run(6 * time.Second)
+	c.Run(6 * time.Second)
 	if _, checks := c.measureLoad(8*time.Second, c.nodes); checks > validatorCount*5/8 {
 		t.Errorf("a node verifies %d signatures a second, expected at most %d", checks, validatorCount*5/8)
 	}
@@ -216,11 +216,11 @@ func TestFloodedWavesAddLittleToLiveChain(t *testing.T) {
 
 func TestSplitWavesDoNotStopStatements(t *testing.T) {
 	c := newMesh(t, 12, 16, 4)
-	c.Network.Run(2 * time.Second)
+	c.Run(2 * time.Second)
 	for _, n := range c.nodes[11:] {
 		c.floodWaves(n, 100*time.Millisecond, true)
 	}
-	c.Network.Run(3 * time.Second)
+	c.Run(3 * time.Second)
 	honest := c.nodes[:11]
 	setDemand(honest...)
 	for _, asker := range honest {
@@ -265,7 +265,7 @@ func TestDamagedMessagesCauseNoPanicOrFalseStatement(t *testing.T) {
 			}
 		}
 	})
-	c.Network.Run(time.Second)
+	c.Run(time.Second)
 	if statement := receiver.latest[c.getAddress(0)]; statement.Height != 7 || len(c.Closures) == 0 {
 		t.Errorf("statement is %+v and closures are %v, expected height 7 and a closure", statement, c.Closures)
 	}

@@ -28,6 +28,8 @@ type KeyRecord struct {
 type GroupRecovery struct {
 	From, To chain.Address
 	Payload  []byte
+	// IsVeto marks vetoes, and requests that a clone must see. The network must not delay them.
+	IsVeto bool
 }
 
 // GroupOutput is the Output of all keys.
@@ -250,7 +252,9 @@ func (g *Group) Flush() (output GroupOutput) {
 			m.isTouched = false
 			for _, queued := range m.flushInto(&output) {
 				if len(g.members) == 1 {
-					output.Recovery = append(output.Recovery, GroupRecovery{m.context.Address, queued.To, queued.Payload})
+					from := m.context.Address
+					isVeto := queued.To == from && recovery.NewMessage(from, queued).IsForAuthor
+					output.Recovery = append(output.Recovery, GroupRecovery{from, queued.To, queued.Payload, isVeto})
 				} else {
 					messages = append(messages, queuedMessage{recovery.NewMessage(m.context.Address, queued), queued})
 				}

@@ -94,7 +94,7 @@ func packMessages(messages []queuedMessage) (packed []GroupRecovery) {
 	for _, message := range messages {
 		to := message.To
 		if message.IsBroadcast() {
-			packed = append(packed, GroupRecovery{message.Author, to, message.Recovery.Payload})
+			packed = append(packed, GroupRecovery{message.Author, to, message.Recovery.Payload, false})
 			continue
 		}
 		if message.IsForAuthor {
@@ -113,7 +113,7 @@ func packMessages(messages []queuedMessage) (packed []GroupRecovery) {
 			to = from
 		}
 		for _, payload := range recovery.EncodeEnvelopes(messages) {
-			packed = append(packed, GroupRecovery{from, to, payload})
+			packed = append(packed, GroupRecovery{from, to, payload, messages[0].IsForAuthor})
 		}
 	}
 	return packed
