@@ -32,7 +32,7 @@ func newSignerCommand() *cobra.Command {
 		newSignerCredentialCommand(), newSignerReplaceCommand(), newSignerRecoverCommand(), newSignerConfirmMovedCommand(),
 		newSignerBackupCommand(), newSignerRestoreCommand(), newSignerPassphraseCommand(), newSignerSetOperatorCommand(),
 		newSignerPinCommand(), newSignerConfirmLaunchCommand(), newSignerGrowCommand(),
-		newSignerAttachCommand(), newSignerDetachCommand(), newSignerResumeCommand(),
+		newSignerAttachCommand(), newSignerDetachCommand(), newSignerResumeCommand(), newSignerCheckStopCommand(),
 	)
 	return command
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -83,4 +84,17 @@ func (a *Admin) findKeys(names []string) ([]registry.Key, error) {
 		}
 	}
 	return keys, nil
+}
+
+// findKeyIDs returns the set of the named keys.
+func findKeyIDs(contents *registry.Registry, names []string) (map[protocol.KeyID]bool, error) {
+	isNamed, keyIndex := map[protocol.KeyID]bool{}, contents.NewKeyIndex()
+	for _, name := range names {
+		key, err := keyIndex.FindKey(name)
+		if err != nil {
+			return nil, err
+		}
+		isNamed[key.ID()] = true
+	}
+	return isNamed, nil
 }

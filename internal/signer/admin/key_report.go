@@ -56,11 +56,15 @@ type KeyReport struct {
 	LockWait *protocol.Fence `json:"lock_wait,omitempty"`
 	// Refusal is the reason for which the key's recent requests have all failed.
 	Refusal string `json:"refusal,omitempty"`
+	// Nodes are connected to a key holder that has answered.
+	Nodes []NodeReport `json:"nodes,omitempty"`
 	// AbsentNodes have a credential for the key, and no connection.
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
 
 	// hasKeyHolder means that a key-holding replica has answered.
 	hasKeyHolder, hasEveryKeyHolder bool
+	// liveMemberCounts has protocol.KeyStatus.LiveMembers by replica index.
+	liveMemberCounts [protocol.MaxReplicas]int
 	// hasPendingClaim means that the claim of a migration is signed, and can still commit.
 	hasPendingClaim bool
 	awaitsStake     bool
@@ -108,6 +112,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		if status.AwaitsPendingClaims && status.Fence == nil {
 			report.State, report.awaitingReplicas = protocol.StateRestored, append(report.awaitingReplicas, member.Name)
 		}
+		report.liveMemberCounts[status.Replica.Index] = status.LiveMembers
 		report.LockWait = cmp.Or(report.LockWait, status.LockWait)
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
 		switch {

@@ -52,14 +52,10 @@ func PrepareMigration(ctx context.Context, source, target *Admin, options Migrat
 // findMovedKeys returns the keys that options select.
 func (a *Admin) findMovedKeys(options MigrateOptions) ([]registry.Key, error) {
 	keys, err := a.findKeys(options.Keys)
-	if err != nil || len(options.ExceptKeys) == 0 {
-		return keys, err
+	if err != nil {
+		return nil, err
 	}
-	exceptions, err := a.findKeys(options.ExceptKeys)
-	isException := map[protocol.KeyID]bool{}
-	for _, key := range exceptions {
-		isException[key.ID()] = true
-	}
+	isException, err := findKeyIDs(a.GetRegistry(), options.ExceptKeys)
 	return slices.DeleteFunc(keys, func(key registry.Key) bool { return isException[key.ID()] }), err
 }
 

@@ -57,6 +57,11 @@ func decidePhase(key KeyReport) Phase {
 	return PhaseIdle
 }
 
+// isInService reports whether a key in the phase has voting power here, or may have.
+func (p Phase) isInService() bool {
+	return p != PhaseElsewhere && p != PhaseUnstaked && p != PhaseUnused && p != PhaseInactive
+}
+
 // applyPhase sets Phase, and the fields that summarize it. In a halt, a key signs if it has voted up to the halt.
 func (r *KeyReport) applyPhase() {
 	r.Phase = decidePhase(*r)

@@ -142,32 +142,42 @@ func (s Status) checkReplicaLoss(indexes ...int) error {
 		return fmt.Errorf("replica %s is running and signing needs it, because %s",
 			s.Replicas[lostIndex].Name, fmt.Sprintf(format, arguments...))
 	}
-	if len(s.Replicas) == 1 {
-		return refuse("it is the only one")
-	}
 	for _, key := range s.Keys {
-		if key.needsReplica(s.Replicas, lostIndex) {
+		if key.needsReplica(s.Replicas, lostIndex) && len(s.Replicas) > 1 {
 			return refuse("no other replica has a node of key %q: attach one first", key.Name)
 		}
 	}
+	if err := s.checkOtherReplicas(lostIndex, indexes); err != nil {
+		return refuse("%v", err)
+	}
+	for _, key := range s.Keys {
+		for index, replica := range s.Replicas {
+			if _, isFenced := key.Fences[replica.Name]; isFenced && key.CanSign && index != lostIndex {
+				return refuse("replica %s is fenced for key %q", replica.Name, key.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// checkOtherReplicas fails unless the replicas other than that at lostIndex are a working majority without those at
+// lostIndexes.
+func (s Status) checkOtherReplicas(lostIndex int, lostIndexes []int) error {
+	if len(s.Replicas) == 1 {
+		return errors.New("it is the only one")
+	}
 	for index, replica := range s.Replicas {
-		if index == lostIndex {
+		switch {
+		case index == lostIndex:
 			continue
-		}
-		if !replica.Reachable || slices.Contains(indexes, index) {
-			return refuse("replica %s is unavailable", replica.Name)
-		}
-		if replica.isStalled() {
-			return refuse("replica %s is waiting for its disk", replica.Name)
+		case !replica.Reachable || slices.Contains(lostIndexes, index):
+			return fmt.Errorf("replica %s is unavailable", replica.Name)
+		case replica.isStalled():
+			return fmt.Errorf("replica %s is waiting for its disk", replica.Name)
 		}
 		for peerIndex, peer := range s.Replicas {
 			if peerIndex != index && peerIndex != lostIndex && !replica.PeersAlive[peerIndex] {
-				return refuse("replica %s does not hear replica %s", replica.Name, peer.Name)
-			}
-		}
-		for _, key := range s.Keys {
-			if _, isFenced := key.Fences[replica.Name]; isFenced && key.CanSign {
-				return refuse("replica %s is fenced for key %q", replica.Name, key.Name)
+				return fmt.Errorf("replica %s does not hear replica %s", replica.Name, peer.Name)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -211,18 +212,19 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		report.isSpare = isSpareKey(contents, report, statuses[key.ID()])
 		report.isInactive = report.NodeCount == 0 && slices.ContainsFunc(statuses[key.ID()], isInactive)
 		report.mayHaveUnseenNode = (hasUnheardHolder || report.CanSign && !report.hasKeyHolder) && report.NodeCount == 0
-		var routes [][]int
+		routes := map[string][]int{}
 		for _, name := range nodeNames[key.ID()] {
 			if indexes, isConnected := nodeRoutes[name]; isConnected {
-				routes = append(routes, indexes)
+				routes[name] = indexes
 			} else if !hasUnheardHolder {
 				report.AbsentNodes = append(report.AbsentNodes, name)
 			}
 		}
+		report.Nodes = report.listNodeReports(status.Replicas, statuses[key.ID()], routes)
 		if key.Stock {
 			report.applyStockNodes(status.Replicas, statuses[key.ID()], isWatched[key.ID()])
 		} else {
-			report.applyNativeNodes(status.Replicas, statuses[key.ID()], routes)
+			report.applyNativeNodes(status.Replicas, statuses[key.ID()], slices.Collect(maps.Values(routes)))
 		}
 		report.applyPhase()
 		status.Keys = append(status.Keys, report)

@@ -19,8 +19,8 @@ import (
 
 // Backend is the local replica. Its methods are called from many goroutines.
 type Backend interface {
-	// Connect opens an in-process node connection. deliver never blocks.
-	Connect(deliver func(*protocol.ReplicaFrame)) (send func(*protocol.NodeFrame), disconnect func())
+	// Connect opens an in-process connection for the node at address. deliver never blocks.
+	Connect(address string, deliver func(*protocol.ReplicaFrame)) (send func(*protocol.NodeFrame), disconnect func())
 	// GetKeyStatus returns nil for an unknown key.
 	GetKeyStatus(key protocol.KeyID) *protocol.KeyStatus
 	GetTrustRoot(chainID string) chainwatch.TrustRoot

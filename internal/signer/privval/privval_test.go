@@ -93,7 +93,7 @@ func (b *testBackend) run(action func(now time.Duration)) {
 	}
 }
 
-func (b *testBackend) Connect(deliver func(*protocol.ReplicaFrame)) (func(*protocol.NodeFrame), func()) {
+func (b *testBackend) Connect(_ string, deliver func(*protocol.ReplicaFrame)) (func(*protocol.NodeFrame), func()) {
 	var id replication.ConnectionID
 	b.run(func(time.Duration) {
 		b.deliveries = append(b.deliveries, deliver)

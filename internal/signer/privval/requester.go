@@ -32,6 +32,7 @@ var errSlotClosed = errors.New("slot is closed")
 type requester struct {
 	backend    Backend
 	watcher    *chainwatch.Watcher
+	address    string
 	rpcAddress string
 	key        protocol.Key
 	// nodeID lets the replicas tell the active node from a passive one, and a locked node from one without its data.
@@ -69,7 +70,7 @@ func newRequester(config Config, attachment Attachment, watcher *chainwatch.Watc
 	return &requester{
 		backend: config.Backend, key: attachment.Key, nodeID: lease.NewAttachmentID(hasher.Sum64()),
 		watcher: watcher, rpcAddress: cmp.Or(attachment.RPCAddress, attachment.ReferenceRPCAddress),
-		replies: make(chan *protocol.VoteReply, maxQueuedReplies),
+		address: attachment.Address, replies: make(chan *protocol.VoteReply, maxQueuedReplies),
 	}
 }
 
@@ -79,7 +80,7 @@ func (r *requester) connect() {
 		return
 	}
 	r.lastAnswer.Store(&answer{time: time.Now()})
-	r.send, r.closeConnection = r.backend.Connect(func(frame *protocol.ReplicaFrame) {
+	r.send, r.closeConnection = r.backend.Connect(r.address, func(frame *protocol.ReplicaFrame) {
 		if frame.Vote != nil {
 			select {
 			case r.replies <- frame.Vote:

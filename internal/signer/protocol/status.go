@@ -66,6 +66,16 @@ const (
 // MaxNodeLag allows for heights that are read at different times.
 const MaxNodeLag = 5
 
+// NodeProgress describes one connection of a node for one key.
+type NodeProgress struct {
+	// Name is that of a Haltsafe node's credential, or a stock node's privval address. The server derives it from
+	// Connection.
+	Name       string `json:"name"`
+	Connection uint64 `json:"-"`
+	// Height is that of the node's last request or report to this replica.
+	Height int64 `json:"height"`
+}
+
 // KeyStatus is one replica's state of one key.
 type KeyStatus struct {
 	Key     Key             `json:"key"`
@@ -104,6 +114,8 @@ type KeyStatus struct {
 	FirstClaim *FirstClaim `json:"first_claim,omitempty"`
 	StockStatus
 	NodeCount int `json:"node_count"`
+	// Nodes are those that NodeCount counts. Nodes do not get them, and release 0.3.0 reports none.
+	Nodes []NodeProgress `json:"nodes,omitempty"`
 	// NodeState is that of the most advanced Haltsafe node that is connected to this replica. Nodes do not get it.
 	NodeState NodeState `json:"node_state,omitempty"`
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.

@@ -40,3 +40,8 @@ func (r *Registry) FindAttachedReplicas() map[protocol.KeyID][protocol.MaxReplic
 func (a Attachment) isWatched() bool {
 	return !a.Removed && (a.RPCAddress != "" || a.ReferenceRPCAddress != "")
 }
+
+// IsLocalHost reports whether host means a different machine to each replica: its own.
+func IsLocalHost(host string) bool {
+	return host == "localhost" || host == "127.0.0.1" || host == "::1"
+}

@@ -45,6 +45,11 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	}
 	status := r.buildKeyStatus(key)
 	status.Missed, status.NodeState = slices.Clone(key.missed), key.getNodeState()
+	for _, node := range key.nodes {
+		if node.isNode || key.Stock {
+			status.Nodes = append(status.Nodes, protocol.NodeProgress{Connection: uint64(node.connection), Height: node.height})
+		}
+	}
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
 	status.HasFinalMark = key.HasFinalMark()
 	status.HasUnknownForeignHeight = key.HasUnknownForeignHeight()

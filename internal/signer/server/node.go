@@ -15,6 +15,8 @@ const timedRequestCount = 8
 type nodeLink struct {
 	id   replication.ConnectionID
 	send func(...*protocol.ReplicaFrame)
+	// name is protocol.NodeProgress.Name.
+	name string
 	// hasManyKeys means that the replies of one flush should share a call of send.
 	hasManyKeys bool
 
@@ -28,11 +30,11 @@ type timedRequest struct {
 	arrived time.Duration
 }
 
-func (s *server) openNodeLink(hasManyKeys bool, send func(...*protocol.ReplicaFrame)) *nodeLink {
+func (s *server) openNodeLink(name string, hasManyKeys bool, send func(...*protocol.ReplicaFrame)) *nodeLink {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID++
-	node := &nodeLink{id: replication.ConnectionID(s.lastID), send: send, hasManyKeys: hasManyKeys}
+	node := &nodeLink{id: replication.ConnectionID(s.lastID), name: name, send: send, hasManyKeys: hasManyKeys}
 	s.nodes[node.id] = node
 	return node
 }

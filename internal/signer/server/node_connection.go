@@ -49,7 +49,7 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 		}
 	}
 	hasManyKeys := len(subject.Keys) > 1
-	n.link = s.openNodeLink(hasManyKeys, func(frames ...*protocol.ReplicaFrame) {
+	n.link = s.openNodeLink(subject.Name, hasManyKeys, func(frames ...*protocol.ReplicaFrame) {
 		transport.SendMessages(connection, frames...)
 	})
 	defer s.closeNodeLink(n.link)

@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
@@ -48,6 +49,13 @@ func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 		return status
 	}
 	status.Status = s.replica.GetStatus(time.Since(s.started))
+	for _, key := range status.Keys {
+		for index, node := range key.Nodes {
+			if link := s.nodes[replication.ConnectionID(node.Connection)]; link != nil {
+				key.Nodes[index].Name = link.name
+			}
+		}
+	}
 	status.Activity = s.activity.listActivities()
 	for connection := range s.connections {
 		if connection.ServiceName != transport.Signing.Name {

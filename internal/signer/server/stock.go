@@ -18,9 +18,9 @@ import (
 type stockBackend struct{ server *server }
 
 func (b stockBackend) Connect(
-	deliver func(*protocol.ReplicaFrame),
+	address string, deliver func(*protocol.ReplicaFrame),
 ) (send func(*protocol.NodeFrame), disconnect func()) {
-	node := b.server.openNodeLink(false, func(frames ...*protocol.ReplicaFrame) {
+	node := b.server.openNodeLink(address, false, func(frames ...*protocol.ReplicaFrame) {
 		for _, frame := range frames {
 			deliver(frame)
 		}

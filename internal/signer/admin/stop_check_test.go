@@ -1,0 +1,170 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// newTwoSiteCluster has two keys at height 50. Nodes "primary" in 10.0.0.0/24 and "standby" in 10.0.1.0/24 each serve
+// both keys over one connection per replica, and ask only the key holder of their own site.
+func newTwoSiteCluster() (*registry.Registry, replies) {
+	contents, all := newHealthyCluster(2)
+	for index, reply := range all {
+		contents.Cluster.Members[index].Address = fmt.Sprintf("10.0.%d.5:26680", index)
+		reply.status.ControlVersion = control.Version
+		for nodeIndex, name := range []string{"primary", "standby"} {
+			subject := pki.Subject{Role: pki.RoleNode, Name: name, Serial: name}
+			for _, key := range reply.status.Keys {
+				node := protocol.NodeProgress{Name: name, Height: 3}
+				if nodeIndex == index {
+					node.Height = 50 - int64(index)
+				}
+				key.Height, key.HighWaterMark.Height, key.Nodes = 50, 50, append(key.Nodes, node)
+				subject.Keys = append(subject.Keys, key.Key.PublicKey)
+			}
+			contents.Credentials[name] = registry.Credential{Subject: subject}
+			reply.status.Nodes = append(reply.status.Nodes,
+				control.Link{Subject: subject, Address: fmt.Sprintf("10.0.%d.6:40000", nodeIndex)})
+		}
+	}
+	return contents, all
+}
+
+// formatStopCheck returns the text of the report, or of the error.
+func formatStopCheck(t *testing.T, spec StopSpec, contents *registry.Registry, all replies) string {
+	site := newSite(t.Context(), spec.Networks)
+	site.resolveHost = func(host string) ([]netip.Addr, error) {
+		address, err := netip.ParseAddr(host)
+		return []netip.Addr{address}, err
+	}
+	report, err := checkStop(spec, newStatus(contents, all), contents, site)
+	if err != nil {
+		return err.Error()
+	}
+	var text strings.Builder
+	report.WriteText(&text)
+	return text.String()
+}
+
+func newSiteSpec(network string) StopSpec {
+	return StopSpec{Networks: []netip.Prefix{netip.MustParsePrefix(network)}}
+}
+
+// fenceSecondKey returns an edit that fences that key on the replicas at indexes.
+func fenceSecondKey(indexes ...int) func(replies) {
+	return func(all replies) {
+		for index, reply := range all {
+			key := reply.status.Keys[1]
+			if key.LiveMembers = 3 - len(indexes); slices.Contains(indexes, index) {
+				key.Fence, key.LiveMembers = &protocol.Fence{}, 0
+			}
+		}
+	}
+}
+
+func TestStopCheckOfNativeKeys(t *testing.T) {
+	firstSite, replicaA := newSiteSpec("10.0.0.0/24"), StopSpec{Replicas: []string{"a"}}
+	primary := StopSpec{Nodes: []string{"pri*"}}
+	delayStandby := func(all replies) { all[1].status.Keys[1].Nodes[1].Height = 48 }
+	useEarlierRelease := func(all replies) {
+		all[1].status.ControlVersion, all[1].status.Keys[0].Nodes, all[1].status.Keys[1].Nodes = 0, nil, nil
+	}
+	for index, test := range []struct {
+		spec     StopSpec
+		edit     func(replies)
+		expected string
+	}{
+		{firstSite, nil, "^Yes: 2 keys keep signing without replica a and node primary"},
+		{StopSpec{Nodes: []string{"*"}}, nil, "keys key-0, key-1: no node would be left"},
+		{StopSpec{Replicas: []string{"a", "w"}}, nil, "replica w is unavailable"},
+		{StopSpec{Nodes: []string{"primary", "primray"}}, nil, `^cluster .* no node .*"primray"`},
+		{newSiteSpec("10.9.0.0/16"), nil, "no replica or node in"},
+
+		{primary, delayStandby, "\n  key key-1: its remaining nodes are behind"},
+		{replicaA, delayStandby, "^Yes"},
+		{StopSpec{Nodes: primary.Nodes, ExceptKeys: []string{"key-1"}}, delayStandby, "^Yes: 1"},
+		// The standby's connection serves only the first of its keys.
+		{primary, func(all replies) {
+			for _, reply := range all {
+				reply.status.Keys[1].Nodes, reply.status.Keys[1].NodeCount = reply.status.Keys[1].Nodes[:1], 1
+			}
+		}, "\n  key key-1: no node would be left"},
+		// The only current node does not reach replica b.
+		{replicaA, func(all replies) {
+			delayStandby(all)
+			all[1].status.Keys[1].Nodes, all[1].status.Keys[1].NodeCount = all[1].status.Keys[1].Nodes[1:], 1
+		}, "key key-1: its remaining nodes are behind"},
+
+		{replicaA, fenceSecondKey(2), "key key-1: no key holder would be left"},
+		{replicaA, fenceSecondKey(0), "^Yes"},
+		{replicaA, fenceSecondKey(0, 1, 2), "its phase is already fenced"},
+		{replicaA, func(all replies) { all[2] = reply{err: errors.New("down")} }, "^No.*\n.*w is unavailable"},
+		{replicaA, func(all replies) { all[1].status.PeersAlive[2] = false }, "b does not hear replica w"},
+		{primary, func(all replies) { all[1].status.PendingWrite = time.Minute }, "^No.*\n.*for its disk"},
+
+		{replicaA, useEarlierRelease, "^Yes"},
+		{firstSite, useEarlierRelease, "height of its remaining nodes is unknown"},
+	} {
+		contents, all := newTwoSiteCluster()
+		if test.edit != nil {
+			test.edit(all)
+		}
+		require.Regexp(t, test.expected, formatStopCheck(t, test.spec, contents, all), "index=%d", index)
+	}
+}
+
+func TestStopCheckOfStockKey(t *testing.T) {
+	for expected, edit := range map[string]func(standby *control.ReplicaStatus, attachment *registry.Attachment){
+		"^Yes: 1 keys keep signing without replica a and node unix:///privval": nil,
+		"remaining nodes are behind": func(standby *control.ReplicaStatus, _ *registry.Attachment) {
+			standby.Keys[0].Nodes[0].Height = 30
+		},
+		// The connection waits in the accept queue of the node, which takes seconds to change to it.
+		"no node would be left": func(standby *control.ReplicaStatus, _ *registry.Attachment) {
+			standby.Keys[0].Nodes, standby.Attachments[0].Connected = nil, false
+		},
+		"no responding RPC": func(standby *control.ReplicaStatus, _ *registry.Attachment) {
+			standby.Attachments[0].Problem = "RPC: connection refused"
+		},
+		"RPC would be left": func(_ *control.ReplicaStatus, attachment *registry.Attachment) {
+			attachment.RPCAddress = "http://10.0.0.7:26657"
+		},
+		`whether host "rpc" is in the site`: func(_ *control.ReplicaStatus, attachment *registry.Attachment) {
+			attachment.RPCAddress = "http://rpc:26657"
+		},
+	} {
+		contents, all := newStockCluster(t)
+		clear(contents.Attachments)
+		for index, reply := range all {
+			member := &contents.Cluster.Members[index]
+			member.Address, reply.status.ControlVersion = fmt.Sprintf("10.0.%d.5:26680", index), control.Version
+			if member.Witness {
+				continue
+			}
+			attachment := registry.Attachment{
+				Key: reply.status.Keys[0].Key.ID(), Replica: member.Name, Address: "unix:///privval",
+				RPCAddress: "http://127.0.0.1:26657",
+			}
+			node := &reply.status.Attachments[0]
+			node.Address, node.RPCAddress = attachment.Address, attachment.RPCAddress
+			reply.status.Keys[0].Nodes = []protocol.NodeProgress{{Name: node.Address, Height: 33}}
+			if index == 1 && edit != nil {
+				edit(reply.status, &attachment)
+			}
+			contents.Attachments[attachment.GetID()] = attachment
+		}
+		require.Regexp(t, expected, formatStopCheck(t, newSiteSpec("10.0.0.0/24"), contents, all))
+	}
+}
