@@ -38,6 +38,8 @@ type Config struct {
 	Keys     []chain.PublicKey
 	Role     Role
 	Timeouts Timeouts
+	// SeesAllPrecommits is set if the network brings late precommits to every node, and not just to the next proposers.
+	SeesAllPrecommits bool
 }
 
 // Machine runs consensus for one node. It is not safe for concurrent use.

@@ -32,10 +32,10 @@ func (m *Machine) addVotes(group *chain.VoteGroup) {
 	height := &m.height
 	switch {
 	case group.Height == height.number-1 && m.previous != nil:
-		m.previous.addLateVotes(group)
+		m.previous.addLateVotes(group, m.now)
 	case group.Height != height.number:
 	case height.decision != nil:
-		height.decision.addLateVotes(group)
+		height.decision.addLateVotes(group, m.now)
 	default:
 		height.presence.voters.Merge(group.Signers)
 		if group.Round > m.round.number {

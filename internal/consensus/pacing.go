@@ -48,13 +48,28 @@ func (m *Machine) getLatePrecommitDeadline() time.Duration {
 	case presence.hasRecorded && presence.listRegularSigners().Without(m.listFinishedValidators()).Count() == 0:
 		return previous.decidedAt + min(m.config.Timeouts.LatePrecommit, m.height.schedule.interval)
 	default:
-		// This node may be the one that is cut off. A standby that has the whole commit must propose first.
-		timeouts, schedule := m.config.Timeouts, m.height.schedule
-		deadline := max(previous.decidedAt+timeouts.ExpectedPrecommit, schedule.dueAt+schedule.lead+2*timeouts.Hedge)
-		// Beyond a lag that the following blocks can make up, signers that are always late would set the pace.
-		affordable := schedule.dueAt + (maxLagIntervals-1)*max(schedule.interval, time.Second)
-		deadline = min(deadline, max(affordable, previous.decidedAt+timeouts.ExpectedPrecommit*2/3))
-		// The voters may not have expected this round's proposer, which then has to ask the relays.
-		return max(deadline, m.round.startedAt+timeouts.LatePrecommit)
+		return m.getExpectedPrecommitDeadline()
 	}
+}
+
+// getExpectedPrecommitDeadline is getLatePrecommitDeadline while a regular signer is missing. It requires m.previous.
+func (m *Machine) getExpectedPrecommitDeadline() time.Duration {
+	// This node may be the one that is cut off. A standby that has the whole commit must propose first.
+	previous, timeouts, schedule := m.previous, m.config.Timeouts, m.height.schedule
+	deadline := max(previous.decidedAt+timeouts.ExpectedPrecommit, schedule.dueAt+schedule.lead+2*timeouts.Hedge)
+	// Beyond a lag that the following blocks can make up, signers that are always late would set the pace.
+	affordable := schedule.dueAt + (maxLagIntervals-1)*max(schedule.interval, time.Second)
+	deadline = min(deadline, max(affordable, previous.decidedAt+timeouts.ExpectedPrecommit*2/3))
+	// The voters may not have expected this round's proposer, which then has to ask the relays.
+	return max(deadline, m.round.startedAt+timeouts.LatePrecommit)
+}
+
+// getExpectedProposalTime returns when the round's proposer stops waiting for precommits, if it has this node's. One
+// whose own precommit is missing has probably failed, and the next round can start while its successor waits.
+func (m *Machine) getExpectedProposalTime() time.Duration {
+	if !m.config.SeesAllPrecommits || m.previous == nil ||
+		!m.listFinishedValidators().Has(m.height.validators.ProposerAt(m.round.number)) {
+		return m.getDueTime()
+	}
+	return max(m.getDueTime(), m.getLatePrecommitDeadline(), min(m.previous.extendedAt, m.getExpectedPrecommitDeadline()))
 }

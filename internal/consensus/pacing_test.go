@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -173,4 +174,53 @@ func TestSilenceTimeoutFollowsSlowProposals(t *testing.T) {
 		node.commitHeight(0, 1, 2, 3)
 	}
 	require.Greater(t, node.machine.getSilenceTimeout(), delay)
+}
+
+// newLateSignerNodes returns two nodes at a height whose last commit lacks a regular signer. The first is the proposer
+// of round 1.
+func newLateSignerNodes(t *testing.T, missingIndex int) (proposer, voter *testNode) {
+	proposer, voter = newTestNode(t, 1), newTestNode(t, nonProposer)
+	for _, node := range []*testNode{proposer, voter} {
+		node.machine.config.SeesAllPrecommits = true
+		for range 19 {
+			node.commitWhenDue()
+		}
+		node.advanceClock(time.Second + 400*time.Millisecond)
+		node.commitHeight(slices.Delete([]int{0, 1, 2, 3}, missingIndex, missingIndex+1)...)
+	}
+	return proposer, voter
+}
+
+func TestVoterOutwaitsProposerThatWaitsForPrecommit(t *testing.T) {
+	const lateIndex = 2
+	for _, arrivalDelay := range []time.Duration{time.Second, time.Hour} {
+		_, voter := newLateSignerNodes(t, lateIndex)
+		if voter.advanceClock(min(arrivalDelay, timeouts.ExpectedPrecommit)); arrivalDelay < time.Hour {
+			voter.handle(Votes{Group: voter.chain.SignGroup(voter.validators, voter.lastCommit.Message, lateIndex)})
+		}
+		voter.advanceClock(2*timeouts.Hedge - 1)
+		voter.requireNoRequest()
+		voter.advanceClock(timeouts.Hedge)
+		voter.takeRequest(0, chain.StepPrevote, nilBlock)
+	}
+}
+
+func TestVoterOutwaitsProposerOfRoundAfterKilledProposer(t *testing.T) {
+	for _, roundDuration := range []time.Duration{1400 * time.Millisecond, 3 * time.Second} {
+		proposer, voter := newLateSignerNodes(t, 0)
+		for _, node := range []*testNode{proposer, voter} {
+			node.advanceClock(roundDuration)
+			node.takeRequest(0, chain.StepPrevote, nilBlock)
+			node.failRound(0)
+			node.effects = nil
+		}
+		for findEffect[BuildBlock](proposer) < 0 {
+			proposer.requireNoRequest()
+			proposer.advanceClock(time.Millisecond)
+		}
+		voter.advanceClock(proposer.now + 2*timeouts.Hedge - time.Millisecond - voter.now)
+		voter.requireNoRequest()
+		voter.advanceClock(timeouts.Hedge)
+		voter.takeRequest(1, chain.StepPrevote, nilBlock)
+	}
 }

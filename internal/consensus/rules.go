@@ -104,7 +104,7 @@ func (m *Machine) choosePrevote(key *ownKey, outlook outlook) (chain.BlockID, bo
 		// The polka is complete without this vote, which only opens the precommit step.
 		return m.filterByLock(key, id), true
 	}
-	deadline := m.getDueTime() + m.getSilenceTimeout()
+	deadline := m.getExpectedProposalTime() + m.getSilenceTimeout()
 	if proposal := round.proposal; proposal != nil {
 		deadline = m.getDueTime() + m.getProposeTimeout()
 		block := m.height.blocks.get(proposal.Block)

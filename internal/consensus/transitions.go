@@ -14,6 +14,8 @@ type decision struct {
 	decidedAt  time.Duration
 	// finished lists the validators that can add no precommit to the commit.
 	finished voterSet
+	// extendedAt is when finished last grew.
+	extendedAt time.Duration
 	// acceptsLatePrecommits is set if the node's keys should still sign the commit.
 	acceptsLatePrecommits bool
 	// lastCommit is that of the height below, which every sign request carries.
@@ -22,13 +24,13 @@ type decision struct {
 
 func (m *Machine) newDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) *decision {
 	decided := &decision{commit: commit, validators: validators, decidedAt: m.now}
-	decided.addLateVotes(commit)
+	decided.addLateVotes(commit, m.now)
 	return decided
 }
 
-func (d *decision) addLateVotes(group *chain.VoteGroup) {
-	if group.Round == d.commit.Round && group.Step >= chain.StepPrecommit {
-		d.finished.add(d.validators, group.Signers)
+func (d *decision) addLateVotes(group *chain.VoteGroup, now time.Duration) {
+	if group.Round == d.commit.Round && group.Step >= chain.StepPrecommit && d.finished.add(d.validators, group.Signers) {
+		d.extendedAt = now
 	}
 }
 
@@ -83,7 +85,7 @@ func (m *Machine) startHeight(event StartHeight) {
 		next.schedule.follow(finished.schedule, finished.blocks.get(event.LastCommit.Block).proposedAt)
 		next.presence = m.inheritPresence(event)
 		m.previous = finished.decision
-		m.previous.addLateVotes(event.LastCommit)
+		m.previous.addLateVotes(event.LastCommit, m.now)
 	}
 	m.height = next
 	for _, key := range m.keys {

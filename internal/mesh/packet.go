@@ -90,8 +90,13 @@ func cutFrame(frames []byte) (protocol ProtocolID, message, remainder []byte, er
 
 // flushPeer empties both outboxes, so that the transport can join them in one write.
 func (m *Mesh) flushPeer(to *Peer) {
-	// A status that is half due joins this write, which saves one of its own.
-	if to.statusAt-m.statusInterval/2 <= m.now || len(to.outbox)+len(to.urgentOutbox) == 0 {
+	// A status that is half due joins this write, which saves one of its own. It must be nearly due to join urgent
+	// messages: those go to all peers at once, and repair needs statuses that are spread over time.
+	maxAdvance := m.statusInterval / 2
+	if len(to.outbox) == 0 {
+		maxAdvance = m.statusInterval / 8
+	}
+	if to.statusAt-maxAdvance <= m.now || len(to.outbox)+len(to.urgentOutbox) == 0 {
 		m.queueStatus(to)
 	}
 	m.sendPacket(to, to.urgentOutbox, true)
