@@ -157,6 +157,18 @@ func TestLagLowersRateLimit(t *testing.T) {
 	admitted := slices.DeleteFunc(c.offerLoad(c.nodes, offeredRate, 10*time.Second), func(r *record) bool {
 		return r.refusal != nil
 	})
-	requireWithin(t, "admitted rate", len(admitted)/10, 3000, uplinkRate/testTransactionBytes)
+	const linkRate = uplinkRate / testTransactionBytes
+	requireWithin(t, "admitted rate", len(admitted)/10, linkRate/3, linkRate)
 	c.requireAcceptance(10*time.Second, admitted...)
+}
+
+func TestExcessiveCapacityAllowsNoBurst(t *testing.T) {
+	const transactionBytes = 20 << 10
+	c := startChain(t, chainOptions{powers: listEqualPowers(4), capacityBytes: 64 << 20})
+	for range initialRateLimit * 4 / transactionBytes {
+		c.nodes[c.Random.IntN(len(c.nodes))].submitNew(transactionBytes, 1)
+	}
+	c.Run(tickInterval)
+	requireWithin(t, "sealed bytes", c.nodes[0].deliveredBytes, initialRateLimit/2, 3*initialRateLimit/2)
+	c.waitForCommits(5*time.Second, c.records...)
 }

@@ -38,6 +38,7 @@ type testNode struct {
 	receiver *stream.Receiver[Entry]
 	// released holds the transactions in the order of release, with repetitions.
 	released, unaccepted []*record
+	deliveredBytes       int
 	isCensoring          bool
 	// interceptSubmission replaces the handling of each submission, as a faulty last hop can.
 	interceptSubmission func(owner *testNode, lane batch.LaneID, route batch.Route, payload []byte)
@@ -236,6 +237,7 @@ func (n *testNode) CheckEntries(entries []Entry, finish func([]Verdict)) {
 }
 
 func (n *testNode) DeliverEntries(_ batch.Reference, entries []Entry) {
+	n.deliveredBytes += sumBytes(entries)
 	for _, entry := range entries {
 		link := stream.Link{ID: entry.ID, Previous: entry.Previous}
 		for _, released := range n.receiver.Add(nil, link, entry, len(entry.Encoded), n.chain.commit.Height) {

@@ -149,14 +149,14 @@ func (o *origin) acceptTransactions() {
 	}
 }
 
-// auditStream starts a new incarnation if most of the transactions that were complete and pending at the last audit are
+// auditStream starts a new incarnation if all transactions that were complete and pending at the last audit are
 // still pending. A batch can be lost, as on the minority's side of a partition, and all later entries then wait for it.
 func (o *origin) auditStream() {
 	height := o.capacity.commit.Height
 	if height < o.auditHeight+o.auditBlockCount {
 		return
 	}
-	if 2*o.countAuditedTransactions() > o.auditCount {
+	if o.auditCount > 0 && o.countAuditedTransactions() == o.auditCount {
 		o.removeEntries()
 		o.addSealedEntries(o.stream.Reseal(o.mesh.Random.Uint64(), height), slices.Sorted(maps.Keys(o.prices)))
 		o.auditBlockCount = min(2*o.auditBlockCount, maxAuditBlockCount)

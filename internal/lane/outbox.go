@@ -17,6 +17,9 @@ const (
 	echoTimeout     = 700 * time.Millisecond
 	minTransferRate = 128 << 10
 	maxTimeoutCount = 8
+	// A tip proves a copy of a batch only for echoLifetime. A node that joins a lane later may have skipped the batch, so
+	// that is below the 3 s for which such a node goes back.
+	echoLifetime = 2 * time.Second
 	// A lane is avoided for timeoutPenalty after a timeout, and for refusalPenalty after a refusal.
 	timeoutPenalty = 30 * time.Second
 	refusalPenalty = time.Second
@@ -36,8 +39,9 @@ type outgoingEntry struct {
 	digest               chain.Hash
 	deadline, queueDelay time.Duration
 	timeoutCount         int
-	// echo is the last batch in which the entry has returned.
-	echo batch.Reference
+	// echo is the last batch in which the entry has returned, at echoedAt.
+	echo     batch.Reference
+	echoedAt time.Duration
 	// isAcknowledged is set while an owner in another site, where there is one, holds the entry.
 	isAcknowledged, isComplete bool
 }
@@ -80,6 +84,11 @@ func (o *outbox) removeEntries() {
 // lane, another lane would do no better.
 func (o *outbox) expireSubmissions(isCutOff bool) (hasExpired bool) {
 	now := o.mesh.Now()
+	if isCutOff {
+		for _, view := range o.views {
+			view.avoidedUntil = 0 // The recent timeouts were no fault of the lanes.
+		}
+	}
 	for _, entry := range o.entries {
 		if entry.lane == nil {
 			continue
@@ -168,7 +177,7 @@ func (o *outbox) applyReply(reply replyHeader, isFromOtherSite bool) {
 func (o *outbox) recordEchoes(source batch.Reference, entries []Entry) (hasEcho bool) {
 	for _, entry := range entries {
 		if outgoing := o.byID[entry.ID]; outgoing != nil {
-			outgoing.echo, hasEcho = source, true
+			outgoing.echo, outgoing.echoedAt, hasEcho = source, o.mesh.Now(), true
 		}
 	}
 	return hasEcho
@@ -177,7 +186,8 @@ func (o *outbox) recordEchoes(source batch.Reference, entries []Entry) (hasEcho 
 // completeEntries marks the entries whose echo in lane has reached another site.
 func (o *outbox) completeEntries(lane batch.LaneID) {
 	for _, entry := range o.entries {
-		if !entry.isComplete && entry.echo.Lane == lane && o.isReplicated(entry.echo) {
+		if !entry.isComplete && entry.echo.Lane == lane && o.mesh.Now() < entry.echoedAt+echoLifetime &&
+			o.isReplicated(entry.echo) {
 			entry.detachLane()
 			delete(o.byID, entry.ID)
 			o.byteCount -= len(entry.Encoded)

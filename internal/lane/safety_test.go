@@ -209,3 +209,19 @@ func TestSingleValidatorAcceptsWithAndWithoutFollowers(t *testing.T) {
 		c.requireAcceptance(400*time.Millisecond, c.offerLoad(c.nodes, 10_000, 2*time.Second)...)
 	}
 }
+
+func TestOriginDoesNotResealDrainingBacklog(t *testing.T) {
+	c := startChain(t, chainOptions{powers: followerPowers})
+	records := c.offerLoad(c.nodes[1:2], 100, 500*time.Millisecond)
+	c.isHalted = true
+	records = append(records, c.offerLoad(c.nodes[1:2], 100, time.Second)...)
+	for _, next := range records[len(records)-4*minAuditBlockCount:] {
+		c.commitTransaction(next)
+		c.commit.Height++
+		for _, node := range c.nodes {
+			node.Call(func() { node.HandleCommit(c.commit) })
+		}
+		c.Run(time.Second)
+	}
+	requireWithin(t, "released count", len(c.nodes[0].released), len(records), len(records))
+}

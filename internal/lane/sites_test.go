@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/lane/tree"
 	"github.com/haltsafe/haltsafe/internal/mesh/meshtest"
 )
 
@@ -137,4 +138,34 @@ func TestOwnerOfForgedBatchGetsNoLane(t *testing.T) {
 		t.Fatalf("owners are %v, expected nodes 0 to 3", owners)
 	}
 	c.requireAcceptance(600*time.Millisecond, c.offerLoad(c.nodes[:4], 50, time.Second)...)
+}
+
+func TestSkippedBatchIsNoCopy(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(6)})
+	origin := c.nodes[1]
+	for _, view := range origin.table.views {
+		if view.Lane.Owner != c.nodes[3].ID {
+			view.avoidedUntil = c.Now() + time.Second
+		}
+	}
+	// A lane of the origin's site seals the entry, and that batch expires before the other site returns.
+	for index := 0; index < len(c.nodes); index += 2 {
+		c.nodes[index].SetSilent(true)
+	}
+	submitted := origin.submitNew(testTransactionBytes, 1)
+	c.Run(300 * time.Millisecond)
+	c.isHalted = true
+	c.isolateSites()
+	c.Run(2 * tree.RetentionPeriod)
+	for _, node := range c.nodes {
+		node.SetSilent(false)
+	}
+	c.Connect(c.Nodes[0], c.Nodes[3], c.getRoundTrip(c.Nodes[0], c.Nodes[3]))
+	origin.SetSilent(true)
+	c.Run(2 * laneTimeout)
+	origin.SetSilent(false)
+	c.ConnectRandomly(6, c.getRoundTrip)
+	c.waitUntil(6*time.Second, "acceptance", func() bool { return submitted.acceptedAt != 0 })
+	c.Run(500 * time.Millisecond)
+	c.requireOrder(submitted)
 }

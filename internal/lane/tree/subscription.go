@@ -42,7 +42,7 @@ func (t *Trees) subscribeAt(source *edge, isRepair bool) {
 	if followed.last == nil {
 		maxAge = now - followed.followedAt + JoinPeriod
 	} else if source.requiresSkip() {
-		maxAge = JoinPeriod
+		maxAge = max(JoinPeriod, now-source.awaitedSince+JoinPeriod/2) // Nothing since the return is skipped.
 	}
 	if source.isBypass() {
 		t.bypassAt = min(max(t.bypassAt, now-bypassBurstCount*bypassInterval), now) + bypassInterval

@@ -249,3 +249,18 @@ func TestReportOnlyAdvancingLanes(t *testing.T) {
 	owner.extendLane(id, 1)
 	c.requireDelivery(2 * reportInterval)
 }
+
+func TestRouteSubmissionAroundCutLinkToOwner(t *testing.T) {
+	c := newGraphCluster(t, 3, [2]int{0, 1}, [2]int{0, 2}, [2]int{1, 2})
+	owner, origin := c.members[0], c.members[2]
+	id := owner.startLane(100)
+	c.Run(2 * time.Second)
+	// The link loses each message, and counts as usable throughout.
+	owner.interceptMessage = func(from *mesh.Peer, _ []byte) bool { return from.ID == origin.ID }
+	origin.interceptMessage = func(from *mesh.Peer, _ []byte) bool { return from.ID == owner.ID }
+	c.Run(600 * time.Millisecond)
+	origin.Call(func() { origin.SendSubmission(id, []byte("payload")) })
+	if c.Run(100 * time.Millisecond); len(origin.replies) != 1 {
+		t.Fatalf("replies are %q, expected one", origin.replies)
+	}
+}
