@@ -25,7 +25,7 @@ type class uint8
 const (
 	classDirected class = iota
 	classBroadcast
-	// classLiveBroadcast is a broadcast at a node that has just seen a quorum vote. No halt proof can complete then.
+	// classLiveBroadcast is a broadcast while no halt proof can complete, so that no veto depends on it.
 	classLiveBroadcast
 	// classVeto is the flood of a veto. A node sends about 12 a second for a few seconds after it has met a clone.
 	classVeto

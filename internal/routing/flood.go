@@ -46,7 +46,7 @@ type retainedFlood struct {
 	retainedAt time.Duration
 }
 
-// SetChainLive reports whether this node has just seen a quorum vote, in which case it passes on few broadcasts.
+// SetChainLive reports that no halt proof can complete, in which case this node passes on few broadcasts.
 func (r *Router) SetChainLive(isLive bool) { r.isChainLive = isLive }
 
 func (r *Router) classifyFlood(message *signedMessage) (_ class, isFlooded bool) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 const (
@@ -144,6 +145,7 @@ func (t *table) handleAnnouncement(from *mesh.Peer, announcement []byte) error {
 	if len(announcement)%announcedRouteBytes != 0 {
 		return fmt.Errorf("routes have %d bytes, expected a multiple of %d", len(announcement), announcedRouteBytes)
 	}
+	virtual.Charge(virtual.TableLookup, 4*len(announcement)/announcedRouteBytes)
 	for encoded := range slices.Chunk(announcement, announcedRouteBytes) {
 		t.setDistance(from, target(binary.BigEndian.Uint64(encoded)), encoded[8])
 	}

@@ -113,7 +113,7 @@ func (p *Protocol) releaseAnswers() {
 }
 
 func (p *Protocol) publishStatements(roots []chain.Hash, statements []core.Statement) {
-	body := encodeBody(roots, statements)
+	body := encodeBody(roots, p.isInDemand, statements)
 	signature := p.mesh.Sign(p.getStatementSignBytes(p.directory.Own, body))
 	own := &signedStatement{signer: p.directory.Own, encoded: append(signature[:], body...), roots: roots}
 	if p.storeStatement(own) == nil {

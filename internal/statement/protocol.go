@@ -22,6 +22,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/mesh/feed"
 	"github.com/haltsafe/haltsafe/internal/mesh/identity"
 	"github.com/haltsafe/haltsafe/internal/node/core"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 // A message is its kind (1 byte) and a list of items. An item is the alias of its signer, the size of its body
@@ -101,7 +102,9 @@ func New(m *mesh.Mesh, feeds *feed.Feeds, directory *identity.Directory, options
 	}
 	p.verifier = verifier{verificationTimer: m.NewTimer(p.verifyStatements), queuedCopies: map[copyKey]bool{}}
 	p.SetOwnStatements(nil)
-	p.Reachability.lastSeenTimes = map[chain.Address]time.Duration{}
+	p.Reachability = Reachability{
+		lastSeenTimes: map[chain.Address]time.Duration{}, demandTimes: map[chain.Address]time.Duration{},
+	}
 	feeds.Register(mesh.ProtocolStatements, topic{p})
 	return p
 }
@@ -123,6 +126,7 @@ func (t topic) HandleMessage(from *mesh.Peer, message []byte) error {
 	if len(message) == 0 || message[0] > KindForwardedStatements {
 		return fmt.Errorf("statement message has unknown kind %.1x", message)
 	}
+	virtual.Charge(virtual.TableLookup, len(message)/8)
 	for items := message[1:]; len(items) > 0; {
 		signer, sized, err := t.directory.DecodeAlias(from, items)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 )
 
 // A recorded commit is two block intervals old when the next one replaces it. If that one is late, statements arrive
@@ -16,12 +17,35 @@ const reachabilityMargin = 1500 * time.Millisecond
 type Reachability struct {
 	// lastSeenTimes holds, per validator, the latest time at which it is known to have been able to vote.
 	lastSeenTimes map[chain.Address]time.Duration
+	// demandTimes holds, per validator, the mesh's time at which one of its nodes last stated that it is in demand.
+	demandTimes map[chain.Address]time.Duration
 	// waveAge is the age of the last round's nonce on its arrival.
 	waveAge time.Duration
 }
 
 func (r *Reachability) observeValidator(validator chain.Address, seenAt time.Duration) {
 	r.lastSeenTimes[validator] = max(r.lastSeenTimes[validator], seenAt)
+}
+
+func (r *Reachability) observeStatement(statement core.Statement, isInDemand bool, arrivedAt time.Duration) {
+	if statement.CanVote {
+		r.observeValidator(statement.Validator, statement.SignedAfter)
+	}
+	if isInDemand {
+		r.demandTimes[statement.Validator] = arrivedAt
+	}
+}
+
+// IsChainLive is false while a halt proof could complete. Its attesters are in demand for seconds before they attest,
+// and the correct ones have over a third of the power. Half of that suffices here. This node's own view does not: it
+// may be applying old blocks at the chain's former pace.
+func (p *Protocol) IsChainLive() bool {
+	validators, power := p.directory.State.Validators, int64(0)
+	maps.DeleteFunc(p.Reachability.demandTimes, func(validator chain.Address, arrivedAt time.Duration) bool {
+		power += validators.GetPower(validator)
+		return p.mesh.Now()-arrivedAt > waveLifetime
+	})
+	return !p.isInDemand && !validators.ExceedsOneThird(2*power)
 }
 
 // ObserveCommit records that the signers of commit, who are members of validators, could vote at seenAt.

@@ -31,9 +31,9 @@ type signedStatement struct {
 	roots   []chain.Hash
 }
 
-// encodeBody writes the number of roots (1 byte), the roots, the height as a uvarint, and for each key a uvarint of
-// twice the successor of its bound, plus 1 if it can vote.
-func encodeBody(roots []chain.Hash, statements []core.Statement) []byte {
+// encodeBody writes the number of roots (1 byte), the roots, the height flagged with isInDemand, and for each key the
+// successor of its bound flagged with CanVote.
+func encodeBody(roots []chain.Hash, isInDemand bool, statements []core.Statement) []byte {
 	body, height := []byte{byte(len(roots))}, int64(0)
 	for _, root := range roots {
 		body = append(body, root[:]...)
@@ -41,15 +41,19 @@ func encodeBody(roots []chain.Hash, statements []core.Statement) []byte {
 	for _, statement := range statements {
 		height = max(height, statement.Height)
 	}
-	body = binary.AppendUvarint(body, uint64(height))
+	body = appendFlagged(body, height, isInDemand)
 	for _, statement := range statements {
-		value := uint64(statement.PrecommitBound+1) << 1
-		if statement.CanVote {
-			value |= 1
-		}
-		body = binary.AppendUvarint(body, value)
+		body = appendFlagged(body, statement.PrecommitBound+1, statement.CanVote)
 	}
 	return body
+}
+
+// appendFlagged writes a uvarint of twice value, plus 1 for flag.
+func appendFlagged(body []byte, value int64, flag bool) []byte {
+	if flag {
+		return binary.AppendUvarint(body, uint64(value)<<1|1)
+	}
+	return binary.AppendUvarint(body, uint64(value)<<1)
 }
 
 func (s *signedStatement) getBody() []byte { return s.encoded[signatureBytes:] }
@@ -65,25 +69,25 @@ func decodeRoots(body []byte) (roots []chain.Hash, err error) {
 }
 
 // decodeKeys returns a statement for each of the signer's keys, without SignedAfter.
-func (s *signedStatement) decodeKeys() (statements []core.Statement, err error) {
+func (s *signedStatement) decodeKeys() (statements []core.Statement, isInDemand bool, err error) {
 	remainder, values := s.getBody()[1+len(s.roots)*sha256.Size:], []uint64(nil)
 	for len(remainder) > 0 && len(values) <= len(s.signer.Validators) {
 		value, size := binary.Uvarint(remainder)
 		if size <= 0 {
-			return nil, errMalformed
+			return nil, false, errMalformed
 		}
 		remainder, values = remainder[size:], append(values, value)
 	}
-	if len(remainder) > 0 || len(values) != 1+len(s.signer.Validators) || len(values) == 1 || int64(values[0]) < 0 {
-		return nil, fmt.Errorf("%w for a node of %d keys", errMalformed, len(s.signer.Validators))
+	if len(remainder) > 0 || len(values) != 1+len(s.signer.Validators) || len(values) == 1 {
+		return nil, false, fmt.Errorf("%w for a node of %d keys", errMalformed, len(s.signer.Validators))
 	}
 	for index, validator := range s.signer.Validators {
 		statements = append(statements, core.Statement{
-			Validator: validator, Height: int64(values[0]),
+			Validator: validator, Height: int64(values[0] >> 1),
 			PrecommitBound: int64(values[1+index]>>1) - 1, CanVote: values[1+index]&1 == 1,
 		})
 	}
-	return statements, nil
+	return statements, values[0]&1 == 1, nil
 }
 
 func (p *Protocol) getStatementSignBytes(signer *identity.Identity, body []byte) []byte {

@@ -228,6 +228,18 @@ func TestSplitWavesDoNotStopStatements(t *testing.T) {
 	}
 }
 
+func TestLaggingNodeLearnsOfHaltButNotFromSmallValidators(t *testing.T) {
+	c := newMesh(t, 14, 12, 3)
+	setDemand(c.nodes[1:3]...)
+	if c.RunUntil(5*time.Second, func() bool { return !c.nodes[0].IsChainLive() }) {
+		t.Error("the demand of a sixth of the power makes the chain count as not live")
+	}
+	setDemand(c.nodes[3:5]...)
+	if !c.RunUntil(2500*time.Millisecond, func() bool { return !c.nodes[0].IsChainLive() }) {
+		t.Error("the chain counts as live 2.5 s after the demand of a third of the power")
+	}
+}
+
 func TestProveEveryLeafUnderRoot(t *testing.T) {
 	var leaves []chain.Hash
 	for count := range 41 {
@@ -247,7 +259,7 @@ func TestDamagedMessagesCauseNoPanicOrFalseStatement(t *testing.T) {
 	c.waitForStatements(3*time.Second, c.nodes, c.nodes)
 	sender, receiver := c.nodes[0], c.nodes[1]
 	from, status := receiver.Mesh.GetPeers()[0], topic{sender.Protocol}.AppendStatus(nil, sender.Mesh.GetPeers()[0])
-	body := encodeBody([]chain.Hash{receiver.renewBeacon().root}, []core.Statement{{Height: 99}})
+	body := encodeBody([]chain.Hash{receiver.renewBeacon().root}, false, []core.Statement{{Height: 99}})
 	message := sender.appendItem([]byte{kindOwnStatement}, sender.Mesh.GetPeers()[0], sender.directory.Own,
 		append(make([]byte, signatureBytes), body...))
 	receiver.Call(func() {

@@ -29,8 +29,9 @@ type verifier struct {
 
 type receivedStatement struct {
 	*signedStatement
-	from *mesh.Peer
-	keys []core.Statement
+	from       *mesh.Peer
+	keys       []core.Statement
+	isInDemand bool
 }
 
 // copyKey has all of a statement, so that a forgery cannot displace the original.
@@ -48,14 +49,14 @@ func (p *Protocol) handleStatement(from *mesh.Peer, signer *identity.Identity, e
 		state.unverifiedBytes > maxUnverifiedBytes || !signer.IsAffordable(p.directory.State) {
 		return nil
 	}
-	keys, err := statement.decodeKeys()
+	keys, isInDemand, err := statement.decodeKeys()
 	if err != nil {
 		return err
 	}
 	statement.encoded = bytes.Clone(encoded) // It outlives its packet.
 	state.unverifiedBytes += len(encoded)
 	p.queuedCopies[copyKey{signer, string(encoded)}] = true
-	p.queue = append(p.queue, receivedStatement{statement, from, keys})
+	p.queue = append(p.queue, receivedStatement{statement, from, keys, isInDemand})
 	p.verificationTimer.FireWithin(verificationDelay)
 	return nil
 }
@@ -136,16 +137,12 @@ func (p *Protocol) acceptStatements(valid []receivedStatement) {
 		for _, statement := range received.keys {
 			if statement.SignedAfter = freshest.signedAfter; identity.IsMember(p.directory.State, statement.Validator) {
 				dated = append(dated, statement)
+				p.Reachability.observeStatement(statement, received.isInDemand, p.mesh.Now())
 			}
 		}
 	}
 	for index, to := range subscribers {
 		p.sendStatements(to, KindForwardedStatements, 0, forwarded[index])
-	}
-	for _, statement := range dated {
-		if statement.CanVote {
-			p.Reachability.observeValidator(statement.Validator, statement.SignedAfter)
-		}
 	}
 	if len(dated) > 0 {
 		p.options.OnStatements(dated)

@@ -155,6 +155,11 @@ func (p *Protocol) addWave(root chain.Hash, own *beacon, pathBytes int) {
 	for len(p.waves) >= maxWaves || len(p.waves) > 0 && now-p.waves[0].admittedAt > waveLifetime {
 		p.waves[0], p.waves = nil, p.waves[1:]
 	}
+	for _, earlier := range p.waves {
+		if now-earlier.admittedAt > 2*repairPeriod {
+			earlier.statements = nil
+		}
+	}
 	added := &wave{
 		root: root, admittedAt: now, signedAfter: own.drawnAt, forwardedPathBytes: pathBytes,
 		answers: newAnswers(p.directory.State.Validators.Len()),

@@ -89,6 +89,7 @@ func (s *statements) updateReachability(isNewHeight bool) {
 		return
 	}
 	s.reachabilityTimer.Reset(reachabilityInterval)
+	s.network.router.protocol.SetChainLive(s.protocol.IsChainLive())
 	s.previousPollTime.Store(int64(max(s.protocol.GetPreviousPollTime(), s.heightStartedAt)))
 	reachable, isStarting := s.protocol.ListReachable(), s.network.loop.Mesh.Now() < startupDuration
 	isChanged := !bytes.Equal(reachable, *s.reachable.Swap(&reachable)) || !s.hasReported
@@ -110,7 +111,7 @@ func (s *statements) SetOwnStatements(own []core.Statement) {
 func (s *statements) SetStatementDemand(isActive bool) {
 	s.network.loop.Post(func() {
 		s.protocol.SetDemand(isActive)
-		s.network.router.protocol.SetChainLive(!isActive)
+		s.network.router.protocol.SetChainLive(s.protocol.IsChainLive())
 	})
 }
 
