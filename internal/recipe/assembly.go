@@ -103,21 +103,15 @@ func (a *assembly) listMissingParts() (missing chain.Bitmap) {
 // whether there was one. getCommit returns the commit of the previous height, or nil.
 func (a *assembly) resolveSegments(batches *batchStore, getCommit func() *chain.VoteGroup) bool {
 	count, writtenBytes := len(a.unresolved), 0
-	a.unresolved = slices.DeleteFunc(a.unresolved, func(missing segment) (isResolved bool) {
-		switch missing.kind {
-		case segmentLiteral:
-			a.writeBytes(missing.offset, missing.data)
-			isResolved = true
-		case segmentSignatures:
-			isResolved = a.writeSignatures(missing, getCommit())
-		case segmentRun:
-			isResolved = a.writeRun(missing, batches.batchesByTag[missing.tag])
-		}
-		if isResolved {
+	remaining := a.unresolved[:0]
+	for _, missing := range a.unresolved {
+		if a.writeSegment(&missing, batches, getCommit) {
 			writtenBytes += missing.byteCount
+		} else {
+			remaining = append(remaining, missing)
 		}
-		return isResolved
-	})
+	}
+	a.unresolved = remaining
 	virtual.Charge(virtual.TableLookup, count)
 	if len(a.unresolved) == count {
 		return false
@@ -137,6 +131,29 @@ func (a *assembly) resolveSegments(batches *batchStore, getCommit func() *chain.
 	return true
 }
 
+// writeSegment reports whether it has written target. It makes a run that does not fit its batch an omitted segment.
+func (a *assembly) writeSegment(target *segment, batches *batchStore, getCommit func() *chain.VoteGroup) bool {
+	switch target.kind {
+	case segmentLiteral:
+		a.writeBytes(target.offset, target.data)
+		return true
+	case segmentSignatures:
+		return a.writeSignatures(target, getCommit())
+	case segmentRun:
+		source, end := batches.batchesByTag[target.tag], target.first+target.count
+		if source == nil {
+			return false
+		}
+		if end <= len(source.transactions) &&
+			computeFieldBytes(source.transactions[target.first:end]...) == target.byteCount {
+			a.writeRun(placedRun{target.offset, source.transactions[target.first:end], source.hashes[target.first:end]})
+			return true
+		}
+		target.kind = segmentOmitted
+	}
+	return false
+}
+
 // writeBytes skips the parts that are hashed, and returns the offset after data.
 func (a *assembly) writeBytes(offset int, data []byte) int {
 	for len(data) > 0 {
@@ -149,7 +166,7 @@ func (a *assembly) writeBytes(offset int, data []byte) int {
 	return offset
 }
 
-func (a *assembly) writeSignatures(target segment, commit *chain.VoteGroup) bool {
+func (a *assembly) writeSignatures(target *segment, commit *chain.VoteGroup) bool {
 	signers := chain.Bitmap(target.data)
 	if commit == nil || len(signers.Without(commit.Signers)) > 0 ||
 		signers.Count()*len(chain.Signature{}) != target.byteCount {
@@ -159,21 +176,13 @@ func (a *assembly) writeSignatures(target segment, commit *chain.VoteGroup) bool
 	return true
 }
 
-// writeRun leaves a run that does not fit source unresolved. source may be nil.
-func (a *assembly) writeRun(target segment, source *retainedBatch) bool {
-	end := target.first + target.count
-	if source == nil || end > len(source.transactions) ||
-		computeFieldBytes(source.transactions[target.first:end]...) != target.byteCount {
-		return false
-	}
-	run := placedRun{target.offset, source.transactions[target.first:end], source.hashes[target.first:end]}
-	offset, prefix := target.offset, protowire.AppendTag(make([]byte, 0, 16), transactionField, protowire.BytesType)
+func (a *assembly) writeRun(run placedRun) {
+	offset, prefix := run.offset, protowire.AppendTag(make([]byte, 0, 16), transactionField, protowire.BytesType)
 	for _, transaction := range run.transactions {
 		offset = a.writeBytes(offset, protowire.AppendVarint(prefix, uint64(len(transaction))))
 		offset = a.writeBytes(offset, transaction)
 	}
 	a.runs = append(a.runs, run)
-	return true
 }
 
 // HashTransactions returns the hash of each of transactions, which were decoded from the block. It computes only

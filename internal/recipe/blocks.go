@@ -205,10 +205,12 @@ func (b *Blocks) advanceBlock(block *trackedBlock) {
 
 func (b *Blocks) assembleBlock(block *trackedBlock) {
 	if block.resolveSegments(&b.batches, func() *chain.VoteGroup { return b.node.GetCommit(block.Height - 1) }) {
-		b.recordProgress(block)
 		block.postponeFetch(b.mesh.Now())
 		if block.manifest == nil && block.isFilled() {
 			b.checkAssembly(block)
+		}
+		if !block.isVerified() {
+			b.recordProgress(block)
 		}
 	}
 	if block.isVerified() {
@@ -222,7 +224,7 @@ func (b *Blocks) assembleBlock(block *trackedBlock) {
 // proposer is at fault: any validator can give it another valid signature for the same precommit.
 func (b *Blocks) checkAssembly(block *trackedBlock) {
 	manifest := parts.NewManifest(len(block.buffer), block.hashes)
-	if manifest.Hash() == block.ID.PartsHash && parts.HasManifest(block.ID) ||
+	if parts.HasManifest(block.ID) && manifest.Hash() == block.ID.PartsHash ||
 		!parts.HasManifest(block.ID) && parts.MatchesID(block.ID, block.buffer) {
 		block.setManifest(manifest)
 	} else {

@@ -56,7 +56,7 @@ func (n *testNode) LoadBlock(_ int64, id chain.BlockID) []byte {
 // cluster has one validator key, which proposes in every round through node 0.
 type cluster struct {
 	*meshtest.Network
-	t          *testing.T
+	t          testing.TB
 	nodes      []*testNode
 	state      *chain.State
 	commit     *chain.VoteGroup
@@ -66,7 +66,7 @@ type cluster struct {
 	partCount int
 }
 
-func newCluster(t *testing.T, seed uint64, nodeCount, dialCount int) *cluster {
+func newCluster(t testing.TB, seed uint64, nodeCount, dialCount int) *cluster {
 	c := &cluster{Network: meshtest.NewNetwork(seed), t: t}
 	keys := chaintest.NewChain(1)
 	c.state, c.publicKey = keys.State, keys.State.Validators.At(0).PublicKey

@@ -24,6 +24,7 @@ func decodeRecipe(encoded []byte) (segments []segment, blockBytes int, err error
 	const kindCount = int(segmentKindCount)
 	input := wire.NewReader(encoded)
 	var tags []batchTag
+	var hasSignatures bool
 	for input.HasRemainder() {
 		header := input.ReadInt("segment header", (chain.MaxBlockBytesLimit-blockBytes+1)*kindCount-1)
 		next := segment{kind: segmentKind(header % kindCount), offset: blockBytes, byteCount: header / kindCount}
@@ -31,6 +32,10 @@ func decodeRecipe(encoded []byte) (segments []segment, blockBytes int, err error
 		case segmentLiteral:
 			next.data = input.ReadBytes("literal", next.byteCount)
 		case segmentSignatures:
+			if hasSignatures {
+				input.SetError(errors.New("recipe has two segments of signatures"))
+			}
+			hasSignatures = true
 			next.data = input.ReadBytes("signers", input.ReadInt("bitmap length", chain.MaxValidators/8))
 		case segmentRun:
 			number := input.ReadInt("batch number", len(tags))
