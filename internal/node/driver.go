@@ -34,7 +34,9 @@ type heightState struct {
 func (h *heightState) getNumber() int64 { return h.State.Height + 1 }
 
 func (n *node) startConsensus() {
-	config := consensus.Config{Keys: n.listKeys(), Timeouts: consensus.DefaultTimeouts(), SeesAllPrecommits: n.mesh != nil}
+	config := consensus.Config{
+		Keys: n.listKeys(), Timeouts: consensus.DefaultTimeouts(), SeesAllPrecommits: n.mesh != nil,
+	}
 	if n.config.Standby {
 		config.Role = consensus.RoleStandby
 	}
