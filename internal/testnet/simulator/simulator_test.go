@@ -77,6 +77,12 @@ func TestQuickSeeds(t *testing.T) {
 	require.Equal(t, []string{counterNames[counterKeyRemovals]}, report.ListUncovered())
 }
 
+func TestSeedsWithManyKeysPerNode(t *testing.T) {
+	report := Sweep(context.Background(), layoutPeriod, uint64(len(profileMix)), runtime.GOMAXPROCS(0), Options{}, nil)
+	require.Empty(t, report.Failures)
+	require.NotContains(t, report.ListUncovered(), counterNames[counterKeyRemovals])
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]bool{}
 	for seed := range uint64(len(profileMix)) {
