@@ -37,8 +37,8 @@ func newCredentialIssueCommand() *cobra.Command {
 		Short: "Let Haltsafe nodes use a set of keys each",
 		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy " +
 			"the\n" +
-			"file to the same path in the node's home. A running node loads it within a second, unless it started with no " +
-			"credential.\n" +
+			"file to the same path in the node's home. A running node loads it within a second. Only one that is built\n" +
+			"with -tags mesh can have several keys, or change its key without a restart.\n" +
 			"The file replaces the node's earlier one for this cluster, so it lists all keys that the node is to use.\n" +
 			"The command needs the key passphrase: each key endorses the node, which ranks it among its peers.\n" +
 			"The cluster must be running, or all of its homes must still lie, stopped, beside the admin home.\n" +
