@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -71,10 +72,20 @@ func (n *node) listAddresses() (addresses []chain.Address) {
 	return addresses
 }
 
-// listEndorsements returns an error along with the others if a key has none.
+// listEndorsements returns an error along with the others if a key has none. A key keeps its earlier endorsement if its
+// new credential lacks one, as does that of a cluster to which the key has yet to migrate.
 func (n *node) listEndorsements(nodeKey chain.PublicKey) ([]*chain.Endorsement, error) {
 	endorsements := n.signer.ListEndorsements(nodeKey)
-	if len(endorsements) < len(n.signer.ListKeys()) {
+	keys := n.signer.ListKeys()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, key := range keys {
+		isOfKey := func(endorsement *chain.Endorsement) bool { return endorsement.Validator == key }
+		if earlier := n.endorsements[key.Address()]; earlier != nil && !slices.ContainsFunc(endorsements, isOfKey) {
+			endorsements = append(endorsements, earlier)
+		}
+	}
+	if len(endorsements) < len(keys) {
 		return endorsements,
 			errors.New("the signer credential has no endorsement; replace it with `haltsafe signer credential issue`")
 	}
