@@ -18,7 +18,7 @@ type Config struct {
 
 // DefaultConfig holds about 30 seconds of the full load.
 func DefaultConfig() Config {
-	return Config{MaxTransactions: 100_000, MaxBytes: 32 << 20, MaxTransactionBytes: 256 << 10}
+	return Config{MaxTransactions: 100_000, MaxBytes: 32 << 20, MaxTransactionBytes: stream.MaxTransactionBytes}
 }
 
 // Validate checks the range of each limit.

@@ -9,8 +9,15 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
+// maxReapSignatures bounds what a proposal waits for. A busy node leaves the other transactions to the next proposer.
+const maxReapSignatures = 512
+
 func (n *noncePool) reapItems(maxBytes int) (transactions [][]byte, hashes []chain.Hash) {
-	n.indexAllItems()
+	if n.receiveDeliveries(); n.verifyMutex.TryLock() {
+		n.verifyBatch(maxReapSignatures)
+		n.verifyMutex.Unlock()
+	}
+	n.indexItems(0)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	selected := n.selectItems(maxBytes)

@@ -92,6 +92,16 @@ func TestEachSignatureIsVerifiedOnceAndNoStateIsRead(t *testing.T) {
 	require.EqualValues(t, 5, application.verifiedCount.Load())
 }
 
+func TestProposalWaitsForNoBacklogOfSignatures(t *testing.T) {
+	node, _ := openNonceNode(t)
+	for nonce := range 2 * maxReapSignatures {
+		node.deliverTexts(1, fmt.Sprint(1, nonce, 0))
+	}
+	require.Len(t, node.reapTexts(1<<20), maxReapSignatures)
+	node.runWork()
+	require.Len(t, node.reapTexts(1<<20), 2*maxReapSignatures)
+}
+
 func TestForgedBatchCostsOneFailureAndIsReported(t *testing.T) {
 	node, application := openNonceNode(t)
 	for sender := range 100 {

@@ -12,26 +12,31 @@ import (
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 )
 
-// verifyBatchSize is the size beyond which a batch of signatures gets no cheaper.
-const verifyBatchSize = 4096
+// verifyBatchSize is the size beyond which a batch of signatures gets hardly cheaper.
+const verifyBatchSize = 2048
 
 // verifyItems verifies what the lanes have delivered so far.
 func (n *noncePool) verifyItems() {
+	for n.receiveDeliveries(); n.verifyNextItems(); {
+	}
+}
+
+func (n *noncePool) verifyNextItems() (hasMore bool) {
 	n.verifyMutex.Lock()
 	defer n.verifyMutex.Unlock()
-	n.receiveDeliveries()
-	for {
-		taken, transactions := n.listUnverified()
-		if len(taken) == 0 {
-			return
-		}
-		// One forgery convicts its lane, so finding more would only cost time.
-		verdicts := n.application.VerifyTransactions(transactions, 1)
-		n.applyVerdicts(taken, verdicts)
-		if len(verdicts) == 0 || len(verdicts) == len(taken) && len(taken) < verifyBatchSize {
-			return
-		}
+	return n.verifyBatch(verifyBatchSize)
+}
+
+// verifyBatch requires verifyMutex.
+func (n *noncePool) verifyBatch(maxCount int) (hasMore bool) {
+	taken, transactions := n.listUnverified(maxCount)
+	if len(taken) == 0 {
+		return false
 	}
+	// One forgery convicts its lane, so finding more would only cost time.
+	verdicts := n.application.VerifyTransactions(transactions, 1)
+	n.applyVerdicts(taken, verdicts)
+	return len(verdicts) == maxCount || len(verdicts) > 0 && len(verdicts) < len(taken)
 }
 
 // findVerified first finishes the verification of these transactions, which execution would otherwise duplicate.
@@ -50,17 +55,18 @@ func (n *noncePool) findVerified(hashes []chain.Hash) []bool {
 		return isAnyWaiting
 	}
 	if n.receiveDeliveries(); markVerified() && n.options.IsCurrent() {
-		n.verifyItems()
-		markVerified()
+		for hasMore := true; hasMore; hasMore = markVerified() && hasMore {
+			hasMore = n.verifyNextItems()
+		}
 	}
 	return areVerified
 }
 
-func (n *noncePool) listUnverified() (unverified []*item, transactions [][]byte) {
+func (n *noncePool) listUnverified(maxCount int) (unverified []*item, transactions [][]byte) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, next := range n.items[n.verifiedCount:] {
-		if len(unverified) == verifyBatchSize {
+		if len(unverified) == maxCount {
 			break
 		}
 		if !next.isVerified && !next.isRemoved && !next.isSuspended() {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -53,9 +52,7 @@ type streamPool struct {
 	receiveMutex sync.Mutex
 	receiver     *stream.Receiver[receivedEntry]
 	checkState
-	// releasedCount is the number of items that deliveries have added.
-	releasedCount atomic.Int64
-	maxBlockGas   int64
+	maxBlockGas int64
 	// emptyBlockCount is the number of consecutive blocks that took no item.
 	emptyBlockCount int
 	// overtakenBytes is the moving average of the local bytes that a block overtakes.
@@ -128,7 +125,6 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 			known := s.byHash[hash]
 			if known == nil {
 				known = s.addItem(next.transactions[index], hash)
-				s.releasedCount.Add(1)
 			} else if known.local == nil {
 				known.addedAt = s.clock // Its origin's clock may be behind.
 			}

@@ -88,13 +88,17 @@ func (s *streamPool) reapItems(maxBytes int) (transactions [][]byte, hashes []ch
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	height, maxGas, shares := s.height, s.maxBlockGas, s.computeShares(maxBytes)
-	for index := 0; index < len(s.items) && maxBytes > 0; {
+	for index := 0; maxBytes > 0; {
 		if index >= s.checkedCount {
 			timeout := s.checkTimeout
 			if len(transactions) == 0 {
 				timeout += firstCheckTimeout
 			}
-			if time.Since(startTime) > timeout || !s.checkWithoutMutex() || s.height != height {
+			if time.Since(startTime) > timeout {
+				break
+			}
+			// Another goroutine may have checked the item meanwhile.
+			if hasChecked := s.checkWithoutMutex(); s.height != height || !hasChecked && index >= s.checkedCount {
 				break
 			}
 			continue
@@ -112,12 +116,12 @@ func (s *streamPool) reapItems(maxBytes int) (transactions [][]byte, hashes []ch
 	return transactions, hashes
 }
 
-// checkWithoutMutex releases the ledger's mutex for one check, and reports whether the application has answered.
+// checkWithoutMutex releases the ledger's mutex for one check, and reports whether the application has answered one.
 func (s *streamPool) checkWithoutMutex() bool {
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	s.checkMutex.Lock()
 	defer s.checkMutex.Unlock()
-	_, err := s.checkNextItem(context.Background())
-	return err == nil
+	hasChecked, err := s.checkNextItem(context.Background())
+	return hasChecked && err == nil
 }

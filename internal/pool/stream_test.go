@@ -236,6 +236,40 @@ func TestConsecutiveSequencesAreAcceptedBehindALoadBalancer(t *testing.T) {
 	require.EqualValues(t, 32, first.submitText("9").Response.Code)
 }
 
+func TestSequencesOfDifferentOriginsAreCheckedInAnOrderThatPasses(t *testing.T) {
+	node := openNode(t, newOptions(&sequenceApplication{}))
+	node.deliverTexts(1, "1", "2")
+	node.deliverTexts(1, "0")
+	node.acceptAll("3")
+	node.commitBlock()
+	node.deliverTexts(1, "5")
+	node.deliverTexts(1, "4")
+	node.requireReap("0", "1", "2", "3", "4", "5")
+}
+
+// hookedApplication accepts every transaction once it has run.
+type hookedApplication func()
+
+func (a hookedApplication) CheckTx(context.Context, *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
+	a()
+	return &abcitypes.ResponseCheckTx{}, nil
+}
+
+func TestCheckThatOverlapsASnapshotRestoreAdmitsNothing(t *testing.T) {
+	var node *testNode
+	node = openNode(t, newOptions(hookedApplication(func() { node.SkipTo(newState(node.state.Load().Height + 40)) })))
+	require.ErrorIs(t, node.submitText("submitted").Err, ErrBusy)
+	node.deliverTexts(1, "delivered")
+	node.requireReap()
+	require.Empty(t, node.List(10))
+}
+
+func TestProposalWaitsForOneSlowCheck(t *testing.T) {
+	node := openNode(t, newOptions(hookedApplication(func() { time.Sleep(3 * minCheckTimeout) })))
+	node.deliverTexts(1, "slow", "unchecked")
+	node.requireReap("slow")
+}
+
 // orderSimulation has origins whose entries arrive late, twice or never, while nodes restart and skip blocks.
 type orderSimulation struct {
 	t         *testing.T
