@@ -16,7 +16,7 @@ const (
 	invitedCopyCount = 2.5
 	// Above maxLoad, a node serves at most overloadedCopyCount copies.
 	maxLoad             = 0.85
-	overloadedCopyCount = 1.25
+	overloadedCopyCount = 0.75
 	// evictionThreshold is the served rate, as a multiple of the capacity, above which a node evicts children.
 	evictionThreshold = 1.2
 	// starvationDelay is the lag from which a heavier peer displaces a reserved child, on which a subtree depends.
@@ -117,7 +117,15 @@ func (t *Trees) updateBudget(elapsed time.Duration) {
 	}
 }
 
-// findLightestChild returns the child with the least power, or nil. It spares guarded peers, and the reserved
+// rankChild is the peer's power. A suspect peer ranks last, since it probably passes nothing on.
+func (t *Trees) rankChild(child *edge) int64 {
+	if child.peer.isSuspect(t.mesh.Now()) {
+		return -1
+	}
+	return child.peer.Power
+}
+
+// findLightestChild returns the child with the least rank, or nil. It spares guarded peers, and the reserved
 // children of each lane other than contested.
 func (t *Trees) findLightestChild(contested *lane) (lightest *edge) {
 	for _, followed := range t.lanes {
@@ -125,7 +133,7 @@ func (t *Trees) findLightestChild(contested *lane) (lightest *edge) {
 			continue
 		}
 		for _, child := range followed.edges {
-			if child.isChild && !child.peer.IsGuarded && (lightest == nil || child.peer.Power < lightest.peer.Power) {
+			if child.isChild && !child.peer.IsGuarded && (lightest == nil || t.rankChild(child) < t.rankChild(lightest)) {
 				lightest = child
 			}
 		}
@@ -149,7 +157,7 @@ func (t *Trees) admitChild(child *edge, isRepair bool) bool {
 		contested = child.lane
 	}
 	lightest := t.findLightestChild(contested)
-	if lightest == nil || lightest.peer.Power >= child.peer.Power {
+	if lightest == nil || t.rankChild(lightest) >= t.rankChild(child) {
 		return false
 	}
 	t.refuseChild(lightest)

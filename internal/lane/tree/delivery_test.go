@@ -317,3 +317,18 @@ func TestSwitchToDistantParentWithoutItsBacklog(t *testing.T) {
 		t.Fatalf("child got %d of %d batches", count, followed.getTip())
 	}
 }
+
+func TestEvictSuspectChildFirst(t *testing.T) {
+	c, hub := newHubCluster(t, 3)
+	suspect := c.addMember(meshtest.NodeOptions{Power: 2})
+	c.Connect(hub.Node, suspect.Node, nearRoundTrip)
+	c.Run(3 * time.Second)
+	child := hub.neighbors[hub.Mesh.FindPeer(suspect.ID).Index].findEdge(hub.lanes[0].Lane)
+	if !child.isChild {
+		t.Fatal("the heaviest peer is no child")
+	}
+	child.peer.addPenalty(maxPenalty, hub.Mesh.Now())
+	if !c.RunUntil(3*time.Second, func() bool { return !child.isChild }) {
+		t.Fatal("a suspect child keeps its slot, although a lighter peer has none")
+	}
+}
