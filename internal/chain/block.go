@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 const blockFormatVersion = 1
@@ -46,6 +47,7 @@ func (b *Block) Encode() ([]byte, error) {
 	for _, claim := range b.Claims {
 		wire.Claims = append(wire.Claims, claim.ToProto())
 	}
+	virtual.Charge(virtual.TableLookup, 2*len(b.Transactions))
 	return wire.MarshalVT()
 }
 
@@ -68,6 +70,7 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 	if counts.Messages > maxClaimElements {
 		return nil, fmt.Errorf("block has %d claims, members and signatures, limit is %d", counts.Messages, maxClaimElements)
 	}
+	virtual.Charge(virtual.TableLookup, 2*counts.Strings)
 	wire.Transactions = slices.Grow(wire.Transactions, counts.Strings)
 	if err := wire.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode block: %w", err)

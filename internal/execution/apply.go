@@ -38,8 +38,8 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 	hashes, hashErr := decision.TransactionHashes, error(nil)
 	if hashes == nil {
 		hashes, hashErr = inspection.getTransactionHashes()
-		if hashErr == nil && decision.CertifiedCodes == nil {
-			e.preverifyBlock(block, hashes)
+		if decision.CertifiedCodes == nil {
+			e.preverifyBlock(inspection)
 		}
 	}
 	e.mutex.Lock()

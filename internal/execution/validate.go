@@ -23,16 +23,19 @@ func (e *Executor) PrepareBlock(block *chain.Block) {
 	go func() {
 		// The application files its verdicts under the header hash. Without this check a proposer
 		// could have them computed for transactions other than those that are later committed.
-		if hashes, err := e.GetTransactionHashes(block); err == nil {
-			e.preverifyBlock(block, hashes)
-		}
+		e.preverifyBlock(e.inspections.getInspection(block))
 	}()
 }
 
-func (e *Executor) preverifyBlock(block *chain.Block, hashes []chain.Hash) {
-	if preverifier, supported := e.config.Application.(fastpath.Preverifier); supported {
-		virtual.Charge(virtual.TableLookup, len(hashes))
-		preverifier.PreverifyBlock(block.Header.Hash(), block.Transactions, e.config.FindVerified(hashes))
+// preverifyBlock returns once the application has the block, if it matches its header.
+func (e *Executor) preverifyBlock(inspected *inspection) {
+	hashes, err := inspected.getTransactionHashes()
+	if preverifier, supported := e.config.Application.(fastpath.Preverifier); supported && err == nil {
+		inspected.preverification.Do(func() {
+			areVerified := e.config.FindVerified(hashes)
+			virtual.Charge(virtual.TableLookup, 4*len(areVerified)) // Most of them miss the processor's caches.
+			preverifier.PreverifyBlock(inspected.block.Header.Hash(), inspected.block.Transactions, areVerified)
+		})
 	}
 }
 

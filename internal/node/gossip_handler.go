@@ -22,11 +22,12 @@ func (h gossipHandler) OnProposal(proposal chain.SignedMessage) {
 }
 
 func (h gossipHandler) OnBlock(height int64, id chain.BlockID, encoded []byte) {
-	h.runAtHeight(height, func() { h.receiveBlock(id, encoded, nil) })
+	h.runAtHeight(height, func() { h.receiveBlock(id, encoded, validationHints{}) })
 }
 
-func (h gossipHandler) OnAssembledBlock(block *recipe.Block) {
-	h.runAtHeight(block.Height, func() { h.receiveBlock(block.ID, block.Encoded, block.HashTransactions) })
+func (h gossipHandler) OnAssembledBlock(block *recipe.Block, lastCommit *chain.VoteGroup) {
+	hints := validationHints{block.HashTransactions, lastCommit}
+	h.runAtHeight(block.Height, func() { h.receiveBlock(block.ID, block.Encoded, hints) })
 }
 
 func (h gossipHandler) OnVotes(group *chain.VoteGroup) {

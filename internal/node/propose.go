@@ -12,17 +12,21 @@ import (
 	"github.com/haltsafe/haltsafe/internal/recipe"
 )
 
-// minProposalBytes crosses any link in one round trip.
-const minProposalBytes = 8 << 10
+const (
+	// minProposalBytes crosses any link in one round trip.
+	minProposalBytes = 8 << 10
+	// One part in overheadDivisor of a block usually covers all but its transactions.
+	overheadDivisor = 16
+)
 
-// computeProposalLimit returns the transaction bytes of a proposal on the mesh. Each timed-out round halves it.
-func computeProposalLimit(params chain.Params, timedOutRoundCount int) int64 {
-	return max(minProposalBytes, params.MaxBlockBytes>>timedOutRoundCount)
-}
-
-// reapTransactions returns the transactions of a new block on the mesh, and their hashes.
-func (n *node) reapTransactions(maxBytes int64) ([][]byte, []chain.Hash) {
-	return n.pool.(lanePool).Pool.Reap(maxBytes)
+// reapTransactions returns the transactions of a new block on the mesh, and their hashes. Each timed-out round halves
+// their size.
+func (n *node) reapTransactions(params chain.Params, timedOutRoundCount int) ([][]byte, []chain.Hash) {
+	maxBytes := params.MaxBlockBytes
+	if n.config.ProxyApp == "" { // The pool selects by fee, which the executor would ignore in cutting an excess.
+		maxBytes -= maxBytes / overheadDivisor
+	}
+	return n.pool.(lanePool).Pool.Reap(max(minProposalBytes, maxBytes>>timedOutRoundCount))
 }
 
 func (n *node) buildBlock(request consensus.BuildBlock) {
@@ -34,21 +38,21 @@ func (n *node) buildBlock(request consensus.BuildBlock) {
 	n.height.hasBuilt = true
 	startTime := platform.ReadBootClock()
 	n.startTask(func() error {
-		input := execution.BuildRequest{Height: height, Now: n.env.Now(), Proposer: request.Proposer}
-		if input.LastCommit = n.network.GetCommit(height - 1); input.LastCommit == nil {
-			input.LastCommit = decidedCommit
-		}
-		if request.UseEarliestTime {
-			input.Now = time.Unix(0, 0)
-		}
+		input := execution.BuildRequest{Height: height, Proposer: request.Proposer}
 		if n.mesh != nil {
-			input.Transactions, input.TransactionHashes = n.reapTransactions(
-				computeProposalLimit(state.Params, request.TimedOutRoundCount))
+			input.Transactions, input.TransactionHashes = n.reapTransactions(state.Params, request.TimedOutRoundCount)
 		} else {
 			input.Transactions = n.takeTransactions(state.LastBlockID, sizeLimit)
 		}
 		if n.config.ProxyApp != "" {
 			input.Transactions = truncateAfterTimeouts(input.Transactions, request.TimedOutRoundCount)
+		}
+		// The pool may have taken long, so the commit and the time come last.
+		if input.LastCommit = n.network.GetCommit(height - 1); input.LastCommit == nil {
+			input.LastCommit = decidedCommit
+		}
+		if input.Now = n.env.Now(); request.UseEarliestTime {
+			input.Now = time.Unix(0, 0)
 		}
 		built, err := n.buildCandidate(state.Rules, input)
 		if errors.Is(err, execution.ErrInvalidBlock) {

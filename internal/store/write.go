@@ -7,6 +7,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
@@ -63,6 +64,7 @@ func (s *Store) CommitBlock(entry Entry) error {
 		if err != nil {
 			return err
 		}
+		virtual.Charge(virtual.HashedTransaction, len(entry.Block.Transactions)) // The index hashes each nonce.
 		active := s.getActiveSegment()
 		active.mutex.Lock()
 		active.index = active.index.withBlock(offset, reference.id.Hash, entry.Block.Transactions, entry.TransactionHashes)

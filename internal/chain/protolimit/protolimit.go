@@ -30,12 +30,19 @@ func CheckElementCount(message proto.Message, encoded []byte, maxCount int) erro
 }
 
 func (c *Counts) addMessage(descriptor protoreflect.MessageDescriptor, encoded []byte) error {
+	// stringNumber is that of the last list of strings, whose further elements need no reflection.
+	var stringNumber protowire.Number
 	for len(encoded) > 0 {
 		number, wireType, fieldBytes := protowire.ConsumeField(encoded)
 		if fieldBytes < 0 {
 			return fmt.Errorf("%s is malformed: %w", descriptor.FullName(), protowire.ParseError(fieldBytes))
 		}
-		if field := descriptor.Fields().ByNumber(number); field != nil && wireType == protowire.BytesType {
+		if number == stringNumber && wireType == protowire.BytesType {
+			c.Strings++
+		} else if field := descriptor.Fields().ByNumber(number); field != nil && wireType == protowire.BytesType {
+			if field.IsList() && field.Kind() != protoreflect.MessageKind {
+				stringNumber = number
+			}
 			_, _, tagBytes := protowire.ConsumeTag(encoded)
 			value, _ := protowire.ConsumeBytes(encoded[tagBytes:])
 			if err := c.addField(field, value); err != nil {

@@ -10,7 +10,8 @@ import (
 // BlockHandler receives the events of a recipe.Node, outside the loop.
 type BlockHandler interface {
 	OnProposal(proposal chain.SignedMessage)
-	OnAssembledBlock(block *recipe.Block)
+	// OnAssembledBlock also gets the verified precommits of the previous height, or nil.
+	OnAssembledBlock(block *recipe.Block, lastCommit *chain.VoteGroup)
 	OnBlockProgress(height int64, round int32)
 	OnBadBlock(height int64, id chain.BlockID)
 	LoadBlock(height int64, id chain.BlockID) []byte
@@ -62,7 +63,8 @@ func (n recipeNode) HandleProposal(proposal chain.SignedMessage) {
 }
 
 func (n recipeNode) HandleBlock(block *recipe.Block) {
-	n.callbacks.push(func() { n.options.Handler.OnAssembledBlock(block) })
+	lastCommit := n.GetCommit(block.Height - 1)
+	n.callbacks.push(func() { n.options.Handler.OnAssembledBlock(block, lastCommit) })
 }
 
 func (n recipeNode) HandleProgress(height int64, round int32) {
