@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
+	"github.com/haltsafe/haltsafe/internal/routing"
 )
 
 // slowBuildNotice is sent in big-endian order.
@@ -13,14 +14,21 @@ type slowBuildNotice struct {
 	Round  int32
 }
 
-// announceSlowBuild tells all nodes that an external application is slow, and has not hung.
+// announceSlowBuild tells all nodes that an external application is slow, and has not hung. They heed only
+// a notice from the round's proposer. It requires the mutex.
 func (n *node) announceSlowBuild(event consensus.BlockBuilt) {
 	if n.config.ProxyApp == "" || event.Duration <= consensus.DefaultTimeouts().Propose {
 		return
 	}
+	validators := n.height.State.Validators
+	proposer := validators.At(validators.ProposerAt(event.Round)).Address
 	n.startTask(func() error {
 		payload, err := binary.Append(nil, binary.BigEndian, slowBuildNotice{event.Height, event.Round})
-		n.network.SendToValidator(slowBuildTopic, chain.Address{}, payload)
+		if n.mesh != nil {
+			n.mesh.SendMessage(routing.Message{Topic: routing.Topic(slowBuildTopic), From: proposer, Payload: payload})
+		} else {
+			n.gossip.SendToValidator(slowBuildTopic, chain.Address{}, payload)
+		}
 		return err
 	})
 }
