@@ -34,3 +34,6 @@ type DirectSender interface {
 	SendVotesTo(peer p2p.ID, group *chain.VoteGroup)
 	SendRecovery(to chain.Address, payload []byte)
 }
+
+// IsMeshDefault tells tests whether this build runs every node on the mesh.
+const IsMeshDefault = isMeshDefault

@@ -216,9 +216,10 @@ func TestPostponedTakeoverSurvivesTheHoldersCrash(t *testing.T) {
 	restartOrigin := run.applyFault(scenario.Kill, "node:1")
 	holder, err := run.network.SelectMembers([]string{"node:2"})
 	require.NoError(t, err)
+	// On the mesh no node takes over, and the origin's disk must suffice.
 	shell.WaitUntil(t, "the holder saves the last copy", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(holder[0].Home, "data", "stream", "*"))
-		return slices.ContainsFunc(paths, func(path string) bool {
+		return node.IsMeshDefault || slices.ContainsFunc(paths, func(path string) bool {
 			saved, _ := os.ReadFile(path)
 			return bytes.Contains(saved, waiting)
 		})

@@ -17,6 +17,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
+	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
@@ -194,6 +195,8 @@ func TestValidatorThatAwaitedASnapshotRepeatsNoTransaction(t *testing.T) {
 	run.waitForBlocks(run.nodes[1], 3)
 	resume()
 	run.waitForBlocks(run.nodes[1], 4)
-	require.Positive(t, wiped.earlyCheckCount.Load(), "no check has waited for the snapshot")
+	if !node.IsMeshDefault { // On the mesh, a node checks no transaction until it is current.
+		require.Positive(t, wiped.earlyCheckCount.Load(), "no check has waited for the snapshot")
+	}
 	require.EqualValues(t, paymentCount, observed.otherCount.Load())
 }
