@@ -26,6 +26,7 @@ const (
 	fetchTick       = 50 * time.Millisecond
 	// A peer's requests double in size while it answers within two round trips and promptAnswerMargin.
 	minRequestSize     = 2
+	firstRequestSize   = 8
 	maxRequestSize     = 32
 	promptAnswerMargin = 20 * time.Millisecond
 	// maxRequestedParts bounds the parts of one block that are in flight.
@@ -131,9 +132,10 @@ func (b *Blocks) continueFetch(block *trackedBlock) {
 		block.hasSegment(segmentOmitted) && block.firstSource != nil {
 		block.stage = stageAllSources
 	}
+	virtual.Charge(virtual.TableLookup, 10*len(block.sources))
 	b.addSources(block, missing)
 	if block.manifest != nil {
-		b.requestParts(block, missing, maxRequestedParts-requestedCount)
+		b.requestParts(block, missing, unoffered, maxRequestedParts-requestedCount)
 	} else if !isManifestRequested {
 		b.requestManifest(block, missing)
 	}
@@ -165,7 +167,7 @@ func (b *Blocks) addSources(block *trackedBlock, missing chain.Bitmap) {
 		}
 		added := &source{peerState: b.peers[peer.Index]}
 		if block.sources = append(block.sources, added); len(block.sources) == 1 && block.manifest == nil {
-			b.sendRequest(block, added, true, b.selectParts(missing, 4*minRequestSize, nil))
+			b.sendRequest(block, added, true, b.drawParts(missing, firstRequestSize))
 		} else {
 			b.sendRequest(block, added, false, nil)
 		}
@@ -199,51 +201,38 @@ func (f *fetch) listIdleSources() []*source {
 
 func (b *Blocks) requestManifest(block *trackedBlock, missing chain.Bitmap) {
 	if idle := block.listIdleSources(); len(idle) > 0 {
-		offered := missing.Without(missing.Without(idle[0].offered))
-		b.sendRequest(block, idle[0], true, b.selectParts(offered, idle[0].requestSize, nil))
+		b.sendRequest(block, idle[0], true, b.drawParts(intersectBitmaps(missing, idle[0].offered), idle[0].requestSize))
 	}
 }
 
-// requestParts asks for the rarest parts first, which leaves the proposer only those that no other peer has.
-func (b *Blocks) requestParts(block *trackedBlock, missing chain.Bitmap, maxCount int) {
-	idle := block.listIdleSources()
-	if len(idle) == 0 || len(missing) == 0 || maxCount <= 0 {
-		return
-	}
-	offerCounts := make([]int, len(block.hashes))
-	for index := range missing.All() {
-		for _, asked := range block.sources {
-			if !asked.isSuspect && asked.offered.Has(index) {
-				offerCounts[index]++
-			}
+// requestParts asks a suspect peer only for the parts in unoffered, which no other peer offers.
+func (b *Blocks) requestParts(block *trackedBlock, missing, unoffered chain.Bitmap, maxCount int) {
+	for _, asked := range block.listIdleSources() {
+		candidates := intersectBitmaps(missing, asked.offered)
+		if asked.isSuspect {
+			candidates = intersectBitmaps(candidates, unoffered)
 		}
-	}
-	virtual.Charge(virtual.TableLookup, missing.Count()*len(block.sources)/8)
-	for _, asked := range idle {
-		var offered chain.Bitmap
-		for index := range missing.All() {
-			if asked.offered.Has(index) && (!asked.isSuspect || offerCounts[index] == 0) {
-				offered.Set(index)
-			}
-		}
-		if selected := b.selectParts(offered, min(asked.requestSize, maxCount), offerCounts); len(selected) > 0 {
+		if selected := b.drawParts(candidates, min(asked.requestSize, maxCount)); len(selected) > 0 {
 			b.sendRequest(block, asked, false, selected)
 			missing, maxCount = missing.Without(selected), maxCount-selected.Count()
 		}
 	}
 }
 
-// selectParts returns up to count of candidates: those with the lowest offerCounts, if set, and otherwise at random.
-func (b *Blocks) selectParts(candidates chain.Bitmap, count int, offerCounts []int) (selected chain.Bitmap) {
+// drawParts returns up to count of candidates at random, so that the proposer's peers get different parts.
+func (b *Blocks) drawParts(candidates chain.Bitmap, count int) (selected chain.Bitmap) {
 	indexes := slices.Collect(candidates.All())
-	b.mesh.Random.Shuffle(len(indexes), func(x, y int) { indexes[x], indexes[y] = indexes[y], indexes[x] })
-	if offerCounts != nil {
-		slices.SortStableFunc(indexes, func(x, y int) int { return offerCounts[x] - offerCounts[y] })
-	}
-	for _, index := range indexes[:min(count, len(indexes))] {
-		selected.Set(index)
+	for ; count > 0 && len(indexes) > 0; count-- {
+		drawn := b.mesh.Random.IntN(len(indexes))
+		selected.Set(indexes[drawn])
+		indexes[drawn] = indexes[0]
+		indexes = indexes[1:]
 	}
 	return selected
+}
+
+func intersectBitmaps(first, second chain.Bitmap) chain.Bitmap {
+	return first.Without(first.Without(second))
 }
 
 // findFetch returns nil unless peer has been asked for a block that is still incomplete.

@@ -12,7 +12,7 @@ import (
 // BenchmarkSpreadBlock reports the simulated time in which a block of 2 MB reaches 260 nodes on three continents, at
 // 100 Mbit/s. Computation takes no time, and the links carry nothing else.
 func BenchmarkSpreadBlock(b *testing.B) {
-	roundTripMillis := [3][3]time.Duration{{10, 85, 200}, {85, 1, 150}, {200, 150, 1}}
+	roundTripMillis := [3][3]int{{10, 85, 200}, {85, 1, 150}, {200, 150, 1}}
 	getRegion := func(node *meshtest.Node) int { return max(0, node.Index%4-1) }
 	for name, namedCount := range map[string]int{"all in batches": 10_000, "5% private": 9500, "all private": 0} {
 		b.Run(name, func(b *testing.B) {
@@ -21,7 +21,7 @@ func BenchmarkSpreadBlock(b *testing.B) {
 			for seed := range uint64(b.N) {
 				c := newCluster(b, seed, 260, 0)
 				c.ConnectRandomly(12, func(x, y *meshtest.Node) time.Duration {
-					return roundTripMillis[getRegion(x)][getRegion(y)] * time.Millisecond
+					return time.Duration(roundTripMillis[getRegion(x)][getRegion(y)]) * time.Millisecond
 				})
 				c.Run(2 * time.Second)
 				transactions := c.newTransactions(10_000)
