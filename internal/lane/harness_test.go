@@ -37,9 +37,9 @@ type testNode struct {
 	chain    *testChain
 	receiver *stream.Receiver[Entry]
 	// released holds the transactions in the order of release, with repetitions.
-	released, unaccepted []*record
-	deliveredBytes       int
-	isCensoring          bool
+	released, unaccepted  []*record
+	deliveredBytes        int
+	isBehind, isCensoring bool
 	// interceptSubmission replaces the handling of each submission, as a faulty last hop can.
 	interceptSubmission func(owner *testNode, lane batch.LaneID, route batch.Route, payload []byte)
 }
@@ -107,7 +107,9 @@ func (c *testChain) commitBlock() {
 	}
 	c.commit.Height++
 	for _, node := range c.nodes {
-		node.Call(func() { node.HandleCommit(c.commit) })
+		if !node.isBehind {
+			node.Call(func() { node.HandleCommit(c.commit) })
+		}
 	}
 }
 

@@ -45,6 +45,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
+	l.table.pauseIfBehind()
 	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh), l.table.measureLag())
 	l.owner.updateOwnership()
 	l.table.capacity.laneCount = max(len(l.table.listOpenLanes()), 1)

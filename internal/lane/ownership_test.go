@@ -126,3 +126,18 @@ func TestChosenKeyCannotWinDraw(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatIsBehindFollowsNoLane(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(6)})
+	behind := c.nodes[5]
+	behind.isBehind = true
+	records := c.offerLoad(c.nodes[:5], 100, (maxCatchUpLag+2)*time.Second)
+	deliveredBytes := behind.deliveredBytes
+	records = append(records, c.offerLoad(c.nodes[:5], 100, 5*time.Second)...)
+	requireWithin(t, "delivered bytes", behind.deliveredBytes, deliveredBytes, deliveredBytes)
+	requireCutOff(t, behind)
+	c.waitForCommits(5*time.Second, records...)
+	behind.isBehind = false
+	c.waitUntil(3*time.Second, "a lane", func() bool { return !behind.GetStatus().IsCutOff })
+	c.requireAcceptance(time.Second, c.offerLoad(c.nodes[5:], 100, time.Second)...)
+}

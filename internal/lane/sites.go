@@ -13,6 +13,10 @@ import (
 // in flight.
 const forgetCommitCount = 3
 
+// settlingTime is how long a connection must work before its round trip is remembered. The first samples can be far too
+// long on a busy machine.
+const settlingTime = 4 * time.Second
+
 // siteState is what a node knows of other sites at first hand. It is the node's section of a status.
 type siteState byte
 
@@ -25,6 +29,12 @@ const (
 	siteConnected
 )
 
+// sitePeer is the state for one peer.
+type sitePeer struct {
+	state            siteState
+	addedAt, heardAt time.Duration
+}
+
 // siteTracker decides whether a copy must be in another site. An isolated site and a halted chain with one site both
 // lack commits and distant peers, so it remembers the loss of such a peer until the chain commits. A node that has had
 // none, after a restart or behind its sentries, asks its peers. It implements mesh.Protocol.
@@ -32,8 +42,8 @@ type siteTracker struct {
 	mesh *mesh.Mesh
 	// missingCommitCount is positive while a loss is remembered.
 	missingCommitCount int
-	// peerStates is indexed by mesh.Peer.Index.
-	peerStates []siteState
+	// peers is indexed by mesh.Peer.Index.
+	peers []sitePeer
 	// heardAt is the time of the last status from a peer that can hold a copy.
 	heardAt time.Duration
 }
@@ -56,7 +66,7 @@ func (s *siteTracker) hasOtherSite() bool {
 	var weight, totalWeight float64
 	for _, peer := range s.mesh.GetPeers() {
 		peerWeight := max(float64(peer.Power), 1e-3)
-		if totalWeight += peerWeight; s.peerStates[peer.Index] != siteAlone {
+		if totalWeight += peerWeight; s.peers[peer.Index].state != siteAlone {
 			weight += peerWeight
 		}
 	}
@@ -69,7 +79,7 @@ func (s *siteTracker) findReplicaRoundTrip() time.Duration {
 	isIndirect := !slices.ContainsFunc(s.mesh.GetPeers(), (*mesh.Peer).IsInOtherSite)
 	for _, peer := range s.mesh.GetPeers() {
 		if peer.IsUsable() &&
-			(!hasOtherSite || peer.IsInOtherSite() || isIndirect && s.peerStates[peer.Index] == siteConnected) {
+			(!hasOtherSite || peer.IsInOtherSite() || isIndirect && s.peers[peer.Index].state == siteConnected) {
 			roundTrip = min(roundTrip, peer.RoundTrip)
 		}
 	}
@@ -77,12 +87,12 @@ func (s *siteTracker) findReplicaRoundTrip() time.Duration {
 }
 
 func (s *siteTracker) AddPeer(peer *mesh.Peer) {
-	s.peerStates = append(s.peerStates, make([]siteState, max(peer.Index+1-len(s.peerStates), 0))...)
-	s.peerStates[peer.Index] = siteAlone
+	s.peers = append(s.peers, make([]sitePeer, max(peer.Index+1-len(s.peers), 0))...)
+	s.peers[peer.Index] = sitePeer{addedAt: s.mesh.Now()}
 }
 
 func (s *siteTracker) RemovePeer(peer *mesh.Peer) {
-	if isRemoteValidator(peer) {
+	if removed := s.peers[peer.Index]; isRemoteValidator(peer) && removed.heardAt-removed.addedAt >= settlingTime {
 		s.missingCommitCount = forgetCommitCount
 	}
 }
@@ -106,7 +116,7 @@ func (s *siteTracker) HandleStatus(from *mesh.Peer, section []byte) error {
 	if len(section) != 1 || siteState(section[0]) > siteConnected {
 		return fmt.Errorf("lane status is %.8x, expected one byte of at most %d", section, siteConnected)
 	}
-	s.peerStates[from.Index] = siteState(section[0])
+	s.peers[from.Index].state, s.peers[from.Index].heardAt = siteState(section[0]), s.mesh.Now()
 	if from.IsInOtherSite() || !s.hasOtherSite() {
 		s.heardAt = s.mesh.Now()
 	}

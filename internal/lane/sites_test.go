@@ -62,6 +62,9 @@ func TestIsolatedSiteAcceptsOnlyWhileChainCommits(t *testing.T) {
 func TestHaltedChainWithOneSiteAccepts(t *testing.T) {
 	c := startChain(t, chainOptions{powers: listEqualPowers(4), siteCount: 1})
 	c.isHalted = true
+	// A busy machine overestimates the round trip of a new connection.
+	c.Connect(c.Nodes[1], c.Nodes[2], 50*time.Millisecond)
+	c.Run(time.Second)
 	c.nodes[2].Kill()
 	c.nodes[3].Kill()
 	for _, isRestarted := range []bool{false, true} {

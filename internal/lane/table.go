@@ -31,6 +31,10 @@ const (
 	forgeryPenalty = time.Hour
 	// maxHeightLag is the number of blocks by which the owner of an open lane can be behind.
 	maxHeightLag = 20
+	// A node that is over maxCatchUpLag blocks behind most owners follows no lane, so that its link is free for blocks.
+	// It looks again once it has nearly reached their height, or after pauseTimeout.
+	maxCatchUpLag = 5
+	pauseTimeout  = 15 * time.Second
 	// rateTolerance is the multiple of its share at which a lane is faulty. Nodes can disagree on the share.
 	rateTolerance = 4
 	// Two clocks drift apart by less than the elapsed time over driftDivisor.
@@ -70,6 +74,9 @@ type laneTable struct {
 	views        []*laneView
 	ignoredUntil map[batch.LaneID]time.Duration
 	bannedUntil  map[chain.Address]time.Duration
+	// A pause ends at resumeHeight or resumeAt.
+	resumeHeight int64
+	resumeAt     time.Duration
 }
 
 func (t *laneTable) findView(lane batch.LaneID) *laneView {
@@ -102,7 +109,7 @@ func (t *laneTable) listOpenLanes() (views []*laneView) {
 // considerLane follows another node's lane if it has room for it, or can drop an ended or worse one.
 func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 	lane := descriptor.Lane
-	if !t.capacity.hasCommit() || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
+	if !t.capacity.hasCommit() || t.isPaused() || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
 		return nil
 	}
 	claimed := candidacy{node: lane.Owner, credential: descriptor.Credential}
@@ -180,6 +187,28 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 	if len(t.ignoredUntil) < maxIgnoredCount {
 		t.ignoredUntil[lane] = t.mesh.Now() + duration
 	}
+}
+
+func (t *laneTable) isPaused() bool {
+	return t.capacity.commit.Height < t.resumeHeight && t.mesh.Now() < t.resumeAt
+}
+
+// pauseIfBehind believes the height that two thirds of the other owners have reached.
+func (t *laneTable) pauseIfBehind() {
+	var heights []int64
+	for _, view := range t.views {
+		if view.node != t.mesh.Self.ID {
+			heights = append(heights, view.header.Height)
+		}
+	}
+	if slices.Sort(heights); len(heights) == 0 || heights[len(heights)/3] <= t.capacity.commit.Height+maxCatchUpLag {
+		return
+	}
+	t.resumeHeight, t.resumeAt = heights[len(heights)/3]-1, t.mesh.Now()+pauseTimeout
+	for _, view := range t.views {
+		t.transport.DropLane(view.Lane)
+	}
+	t.views = nil
 }
 
 func (t *laneTable) expireLanes() {

@@ -332,3 +332,39 @@ func TestEvictSuspectChildFirst(t *testing.T) {
 		t.Fatal("a suspect child keeps its slot, although a lighter peer has none")
 	}
 }
+
+func TestProbeWithholdersConcurrently(t *testing.T) {
+	// Node 1 has ten near peers that withhold, and one distant peer that serves.
+	c := newGraphCluster(t, 13, [2]int{0, 2})
+	for _, withholder := range c.Nodes[3:] {
+		c.Connect(c.Nodes[0], withholder, nearRoundTrip)
+		c.Connect(c.Nodes[1], withholder, time.Millisecond)
+	}
+	c.Connect(c.Nodes[1], c.Nodes[2], 5*nearRoundTrip)
+	for range 12 {
+		c.members[0].startLane(100)
+	}
+	c.Run(5 * time.Second)
+	for _, withholder := range c.members[3:] {
+		withholder.startWithholding()
+	}
+	if result := c.measureRun(6 * time.Second); result.maxLatency > 1250*time.Millisecond {
+		t.Fatalf("result is %+v, expected a latency of at most 1.25 s", result)
+	}
+	c.requireDelivery(time.Second)
+}
+
+func TestKeepSlowPeerWhileOthersDeliver(t *testing.T) {
+	c := newGraphCluster(t, 4, [2]int{0, 1}, [2]int{0, 2})
+	c.startLanes(1, 100)
+	c.Run(time.Second)
+	// Node 3 has open repairs at node 1 before it meets node 2.
+	c.members[1].startWithholding()
+	c.Connect(c.Nodes[1], c.Nodes[3], nearRoundTrip)
+	c.Run(3 * time.Second)
+	c.Connect(c.Nodes[2], c.Nodes[3], nearRoundTrip)
+	if c.Run(3 * withholdingTimeout); len(c.Closures) > 0 {
+		t.Fatalf("closures are %v, expected none", c.Closures)
+	}
+	c.requireDelivery(time.Second)
+}

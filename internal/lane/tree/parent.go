@@ -164,7 +164,8 @@ func (t *Trees) selectSource(followed *lane, isEligible func(*edge) bool) (best 
 		// A peer can claim any lead, so only a proven one gains by it.
 		delay := other.computeCost() - other.getLead()
 		if !other.peer.hasDeliveredWithin(provenPeriod, now) {
-			delay = max(delay, other.computeCost()) + unprovenDelay
+			// Each open subscription counts again, so that the lanes probe different peers at one time.
+			delay = max(delay, other.computeCost()) + unprovenDelay*time.Duration(1+other.peer.sourceCount)
 		}
 		if !other.hasSlot {
 			delay += maxLead

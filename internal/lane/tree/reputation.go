@@ -50,7 +50,9 @@ func (e *edge) openClaim(now time.Duration) {
 	}
 }
 
-// disconnectWithholders frees the connections of peers that announce batches and deliver none, in any lane.
+// disconnectWithholders frees the connections of peers that announce batches and deliver none, in any lane. It
+// takes one per withholdingTimeout, and only while the lane starves: a slow peer looks the same, and a known withholder
+// costs less than the unknown peer that replaces it.
 func (t *Trees) disconnectWithholders() {
 	now := t.mesh.Now()
 	for _, followed := range t.lanes {
@@ -65,7 +67,9 @@ func (t *Trees) disconnectWithholders() {
 			if other.isExcused && (other.claimedTip <= followed.getTip() || !other.isAhead()) || !other.peer.IsUsable() {
 				other.claim = claim{}
 			}
-			if other.isClaimOpen && now-max(other.claimedAt, other.peer.deliveredAt) > withholdingTimeout {
+			if other.isClaimOpen &&
+				now-max(other.claimedAt, other.peer.deliveredAt, followed.advancedAt, t.disconnectedAt) > withholdingTimeout {
+				t.disconnectedAt = now
 				t.mesh.Disconnect(other.peer.Peer, fmt.Errorf("lane %v: no batch after %d within %v, although announced",
 					followed.Lane, other.receivedTip, withholdingTimeout))
 			}

@@ -72,6 +72,8 @@ type Trees struct {
 	timeoutShare float64
 	// bypassAt is the earliest time of the next bypass.
 	bypassAt time.Duration
+	// disconnectedAt is the last time at which a withholder was disconnected.
+	disconnectedAt time.Duration
 }
 
 // New registers the protocol with node.
