@@ -44,6 +44,9 @@ func (b Bitmap) Without(other Bitmap) Bitmap {
 	return bytes.TrimRight(difference, "\x00")
 }
 
+// Intersect returns a new set of the indexes that are also in other.
+func (b Bitmap) Intersect(other Bitmap) Bitmap { return b.Without(b.Without(other)) }
+
 // Clone returns a copy.
 func (b Bitmap) Clone() Bitmap { return bytes.Clone(b) }
 

@@ -358,3 +358,20 @@ func TestBoundRetainedBatches(t *testing.T) {
 	require.Empty(t, store.batchesByTag)
 	require.Zero(t, store.byteCount)
 }
+
+func TestRequestEachPartOnceBehindLongQueue(t *testing.T) {
+	const queueDelay = time.Second
+	c := newCluster(t, 13, 13, 12)
+	proposal, fetcher := c.newProposal(chain.RulesV4, c.newTransactions(2500)), c.nodes[0]
+	for _, holder := range c.nodes[1:] {
+		holder.Call(func() { holder.blocks.holdContent(proposal) })
+	}
+	fetcher.Call(func() { fetcher.blocks.FetchBlock(testHeight, proposal.Block) })
+	for range 10 {
+		fetcher.SetSilent(true)
+		c.Run(queueDelay)
+		fetcher.SetSilent(false)
+	}
+	c.waitForBlock(0, proposal, fetcher)
+	require.LessOrEqual(t, c.partCount, countParts(proposal)+firstRequestSize)
+}

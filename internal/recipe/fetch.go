@@ -23,6 +23,7 @@ const (
 	stallTimeout = 200 * time.Millisecond
 	// After restartInterval without a part, every peer is asked again.
 	restartInterval = 4 * time.Second
+	maxQueueDelay   = 4 * time.Second
 	fetchTick       = 50 * time.Millisecond
 	// A peer's requests double in size while it answers within two round trips and promptAnswerMargin.
 	minRequestSize     = 2
@@ -48,6 +49,9 @@ type fetch struct {
 	fetchAt, latestFetchAt time.Duration
 	// receivedAt is the time of the last part, or of the start.
 	receivedAt time.Duration
+	// queueDelay is the least time by which an answer has exceeded its round trip, or zero before the first answer.
+	// If all peers answer late, the queue is on this node's own link, and more requests would lengthen it.
+	queueDelay time.Duration
 	// firstSource has sent the proposal, and may be nil or disconnected.
 	firstSource *mesh.Peer
 	sources     []*source
@@ -106,7 +110,7 @@ func (b *Blocks) continueFetch(block *trackedBlock) {
 		block.stage, block.fetchAt, block.receivedAt = stageFirstSources, now, now
 		b.loadTimer.FireWithin(0)
 	}
-	if now-block.receivedAt >= restartInterval {
+	if now-block.receivedAt >= restartInterval+4*block.queueDelay {
 		if block.manifestSource != nil && len(block.sources) > 0 {
 			// The next manifest comes from a random peer, so that no near one can keep the true manifest out.
 			next := block.sources[b.mesh.Random.IntN(len(block.sources))]
@@ -116,9 +120,9 @@ func (b *Blocks) continueFetch(block *trackedBlock) {
 		block.sources, block.receivedAt = nil, now
 	}
 	missing, requestedCount, isManifestRequested := block.listMissingParts(), 0, false
-	unoffered := missing
+	unoffered, timeout := missing, stallTimeout+2*block.queueDelay
 	for _, asked := range block.sources {
-		if asked.isBusy && now > max(asked.requestedAt+asked.RoundTrip, block.receivedAt)+stallTimeout {
+		if asked.isBusy && now > max(asked.requestedAt+asked.RoundTrip, block.receivedAt)+timeout {
 			asked.isSuspect = asked.isSuspect || len(asked.owedParts) > 0
 			asked.owedParts, asked.owesManifest, asked.requestSize = nil, false, minRequestSize
 		}
@@ -201,16 +205,16 @@ func (f *fetch) listIdleSources() []*source {
 
 func (b *Blocks) requestManifest(block *trackedBlock, missing chain.Bitmap) {
 	if idle := block.listIdleSources(); len(idle) > 0 {
-		b.sendRequest(block, idle[0], true, b.drawParts(intersectBitmaps(missing, idle[0].offered), idle[0].requestSize))
+		b.sendRequest(block, idle[0], true, b.drawParts(missing.Intersect(idle[0].offered), idle[0].requestSize))
 	}
 }
 
 // requestParts asks a suspect peer only for the parts in unoffered, which no other peer offers.
 func (b *Blocks) requestParts(block *trackedBlock, missing, unoffered chain.Bitmap, maxCount int) {
 	for _, asked := range block.listIdleSources() {
-		candidates := intersectBitmaps(missing, asked.offered)
+		candidates := missing.Intersect(asked.offered)
 		if asked.isSuspect {
-			candidates = intersectBitmaps(candidates, unoffered)
+			candidates = candidates.Intersect(unoffered)
 		}
 		if selected := b.drawParts(candidates, min(asked.requestSize, maxCount)); len(selected) > 0 {
 			b.sendRequest(block, asked, false, selected)
@@ -231,10 +235,6 @@ func (b *Blocks) drawParts(candidates chain.Bitmap, count int) (selected chain.B
 	return selected
 }
 
-func intersectBitmaps(first, second chain.Bitmap) chain.Bitmap {
-	return first.Without(first.Without(second))
-}
-
 // findFetch returns nil unless peer has been asked for a block that is still incomplete.
 func (b *Blocks) findFetch(peer *peerState, key blockKey) (*trackedBlock, *source) {
 	if block := b.findBlock(key); block != nil {
@@ -244,11 +244,13 @@ func (b *Blocks) findFetch(peer *peerState, key blockKey) (*trackedBlock, *sourc
 }
 
 func (b *Blocks) handleOffer(from *peerState, key blockKey, isAnswer bool, offered chain.Bitmap) {
-	_, asked := b.findFetch(from, key)
+	block, asked := b.findFetch(from, key)
 	if asked == nil {
 		return
 	}
 	if isAnswer && asked.isBusy {
+		delay := min(max(1, b.mesh.Now()-asked.requestedAt-asked.RoundTrip), maxQueueDelay)
+		block.queueDelay = min(delay, cmp.Or(block.queueDelay, delay))
 		switch {
 		case len(asked.offered) > 0 && (asked.owesManifest || len(asked.owedParts) > 0):
 			// The peer has not sent what it offered. It is not asked again before the next restart.

@@ -62,7 +62,7 @@ func (b *Blocks) findServableBlock(key blockKey) *trackedBlock {
 func (b *Blocks) finishRequest(peer *peerState, pending *request) {
 	var held chain.Bitmap
 	if block := b.findServableBlock(pending.blockKey); block != nil {
-		held, pending.parts = block.verified, intersectBitmaps(pending.parts, block.verified)
+		held, pending.parts = block.verified, pending.parts.Intersect(block.verified)
 		if pending.needsManifest || len(pending.parts) > 0 {
 			return
 		}

@@ -194,7 +194,3 @@ func newSingleBit(index int) (bitmap chain.Bitmap) {
 	bitmap.Set(index)
 	return bitmap
 }
-
-func intersectBitmaps(first, second chain.Bitmap) chain.Bitmap {
-	return first.Without(first.Without(second))
-}

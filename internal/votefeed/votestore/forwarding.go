@@ -56,7 +56,7 @@ func (s *Store) TakeUnforwardedVotes() (forwardings []Forwarding) {
 	for _, tally := range s.iterateTallies {
 		if len(tally.unforwarded) > 0 {
 			forwardings = append(forwardings, Forwarding{tally.selectVerified(tally.unforwarded), !tally.hasEarlyVotes})
-			tally.unforwarded = intersectBitmaps(tally.unforwarded, tally.pending)
+			tally.unforwarded = tally.unforwarded.Intersect(tally.pending)
 			tally.hasEarlyVotes = tally.hasEarlyVotes && len(tally.unforwarded) > 0
 		}
 	}

@@ -39,7 +39,7 @@ func (s *Store) SelectBatch() *Batch {
 		if tally.pending.Count() == 0 {
 			continue
 		}
-		selected := intersectBitmaps(s.selectNeededVotes(round, tally), tally.pending)
+		selected := s.selectNeededVotes(round, tally).Intersect(tally.pending)
 		if selected.Count() == 0 {
 			continue
 		}
