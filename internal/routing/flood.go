@@ -19,8 +19,8 @@ const (
 	repairPeriod    = 3 * time.Second
 	maxListedFloods = 64
 	// A peer that starts broadcasts far beyond any budget is disconnected.
-	maxPeerBroadcastRate  = 100
-	maxPeerBroadcastBurst = 1000
+	maxPeerBroadcastRate  = 60
+	maxPeerBroadcastBurst = 256
 )
 
 // floods holds the messages that travel over the feeds.

@@ -197,7 +197,7 @@ func TestExhaustedBudgetsDelayNoVeto(t *testing.T) {
 		c.sendMessage(original, RecoveryTopic, c.getAddress(1), "flood")
 		c.sendMessage(clone, RecoveryTopic, c.getAddress(0), "false veto")
 	}
-	for range 500 {
+	for range 200 {
 		c.sendMessage(original, RecoveryTopic, chain.Address{}, "flood")
 	}
 	c.sendMessage(original, RecoveryTopic, c.getAddress(0), "veto")
@@ -215,7 +215,7 @@ func TestExhaustedBudgetsDelayNoVeto(t *testing.T) {
 
 func TestFloodUsesOnlyBudgetOfItsNode(t *testing.T) {
 	c := newLine(t, 2, []int{0}, []int{0}, nil, []int{1})
-	for range 500 {
+	for range 200 {
 		c.sendMessage(c.nodes[1], otherTopic, chain.Address{}, "flood")
 	}
 	c.sendMessage(c.nodes[0], otherTopic, chain.Address{}, "primary")
