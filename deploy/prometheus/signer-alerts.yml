@@ -9,7 +9,8 @@ groups:
       # One series for each key that has signed or has a node, and is still in a cluster that has its majority.
       - record: key:haltsafe_signer_in_service
         expr: >
-          max by (cluster, key) (haltsafe_signer_key_mark_height + haltsafe_signer_key_nodes) > 0
+          max by (cluster, chain_id, key) (haltsafe_signer_key_mark_height + haltsafe_signer_key_nodes) > 0
+          unless on (cluster, key) haltsafe_signer_key_stop_planned == 1
           unless on (cluster, key) avg by (cluster, key) (haltsafe_signer_key_moved) > 0.5
           unless on (cluster, key) (haltsafe_signer_key_inactive == 1 unless on (cluster, key) haltsafe_signer_key_nodes > 0)
           unless on (cluster) cluster:haltsafe_signer_no_majority
@@ -71,11 +72,11 @@ groups:
 
       # Each rule from here on leaves out the keys for which another alert explains the same symptom.
       - alert: SignerChainHalted
-        expr: count by (cluster) (key:haltsafe_signer_chain_halted)
+        expr: count by (cluster, chain_id) (key:haltsafe_signer_chain_halted)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The nodes of at least one key report that their chain is halted.
+          summary: The nodes of at least one key report that chain {{ $labels.chain_id }} is halted.
       - alert: SignerKeysIsolated
         expr: count by (cluster) (key:haltsafe_signer_sees_no_block unless key:haltsafe_signer_chain_halted)
         for: 30s
@@ -107,13 +108,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: All replicas of cluster {{ $labels.cluster }} run, but some do not hear each other.
+      - alert: SignerPlannedStopIsLong
+        expr: count by (cluster, chain_id) (max by (cluster, chain_id, key) (haltsafe_signer_key_stop_planned) == 1)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} keys of chain {{ $labels.chain_id }} have been at their planned stop for 30 minutes."
+      - alert: SignerStandbyBehind
+        expr: >
+          count by (cluster) (min by (cluster, key, address, node) (haltsafe_signer_node_lag_blocks) > 5
+          and on (cluster, key) key:haltsafe_signer_can_sign
+          and on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0
+          unless on (address) (haltsafe_node_key_info
+          and on (instance) (haltsafe_node_catching_up > 0 or haltsafe_node_may_be_isolated > 0)))
+          unless on (cluster) ALERTS{alertname="SignerReplicaDown"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} connected nodes trail their key by over five blocks, and could not take over."
       - alert: SignerHasNoSpareReplica
         expr: >
           count by (cluster) (key:haltsafe_signer_in_service and on (cluster) haltsafe_signer_peer_up
           and on (cluster, key) haltsafe_signer_key_fenced == 0
           unless on (cluster, key)
           (haltsafe_signer_key_spare_replicas > 0 unless on (cluster, key) haltsafe_signer_key_nodes_behind == 1))
-          unless on (cluster) ALERTS{alertname=~"Signer(ReplicaDown|PeerUnreachable)"}
+          unless on (cluster) ALERTS{alertname=~"Signer(ReplicaDown|PeerUnreachable|StandbyBehind)"}
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -133,14 +152,42 @@ groups:
           summary: "{{ $value }} nodes are not connected. Their keys sign through another node."
       - alert: SignerKeysMissedBlocks
         expr: >
-          count by (cluster) (max by (cluster, key) (delta(haltsafe_signer_key_last_missed_height[5m])) > 0
+          count by (cluster, chain_id) (max by (cluster, chain_id, key) (delta(haltsafe_signer_key_last_missed_height[5m])) > 0
           and key:haltsafe_signer_can_sign
           and on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0
           unless key:haltsafe_signer_sees_no_block)
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} keys have missed a block in the last five minutes."
+          summary: "{{ $value }} keys have missed a block of chain {{ $labels.chain_id }} in the last five minutes."
+      - alert: SignerKeysLostProposals
+        expr: >
+          count by (cluster, chain_id) (max by (cluster, chain_id, key) (
+          increase(haltsafe_signer_key_lost_proposals_total[15m])) > 0
+          and key:haltsafe_signer_can_sign
+          unless key:haltsafe_signer_sees_no_block
+          unless on (cluster, key) delta(haltsafe_signer_key_last_missed_height[15m]) > 0)
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} keys have lost a proposal of chain {{ $labels.chain_id }} in the last 15 minutes."
+      - alert: SignerChainHasOneRPC
+        expr: >
+          sum by (cluster, chain_id) (max by (cluster, chain_id, rpc) (haltsafe_signer_chain_rpc_up)) < 2
+          and on (cluster, chain_id) key:haltsafe_signer_can_sign
+          unless on (cluster) ALERTS{alertname=~"Signer(ReplicaDown|NodesDown)"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} RPC servers of chain {{ $labels.chain_id }} answer. Without any, its keys stop after ten blocks."
+      - alert: SignerDiskFilling
+        expr: >
+          (haltsafe_signer_disk_free_bytes < 1e9 or predict_linear(haltsafe_signer_disk_free_bytes[60m], 6 * 3600) < 0)
+          unless on (instance) haltsafe_signer_write_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of replica {{ $labels.instance }} has under 1 GB left, or will be full within six hours.
       - alert: SignerDiskSlow
         expr: >
           haltsafe_signer_log_pending_write_seconds > 1

@@ -13,6 +13,7 @@ import (
 func newSignerStatusCommand() *cobra.Command {
 	var wait time.Duration
 	var listAll bool
+	var keys, chainIDs []string
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show what is wrong with a cluster, and what to do",
@@ -23,6 +24,9 @@ func newSignerStatusCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(command)
 	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) (err error) {
+		if err := cluster.FilterStatus(command.Context(), keys, chainIDs); err != nil {
+			return err
+		}
 		var status admin.Status
 		if wait > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), wait)
@@ -43,5 +47,7 @@ func newSignerStatusCommand() *cobra.Command {
 	})
 	command.Flags().DurationVar(&wait, "wait", 0, "wait this long for every replica to be ready")
 	command.Flags().BoolVar(&listAll, "all", false, "list every key and missed block, even if they do not fit one screen")
+	command.Flags().StringSliceVar(&keys, "key", nil, "only this key (repeatable)")
+	command.Flags().StringSliceVar(&chainIDs, "chain-id", nil, "only the keys of this chain (repeatable)")
 	return command
 }

@@ -86,10 +86,15 @@ func (n *node) enqueueTick() {
 	if keys := n.driver.ListKeysToRead(platform.ReadBootClock(), condition); len(keys) > 0 {
 		n.signer.RequestRecord(keys...)
 	}
-	if n.lacksRespondents() != n.height.MayBeIsolated {
+	if n.lacksRespondents() != n.height.MayBeIsolated || n.hasChainContinued() != n.height.HasChainContinued {
 		n.publishView()
 	}
 	n.enqueueEvent(core.Tick{Condition: condition})
+}
+
+// hasChainContinued reports whether the chain has passed the node's halt height. It requires the mutex.
+func (n *node) hasChainContinued() bool {
+	return n.height.IsAtHaltHeight && n.driver.GetStatus(platform.ReadBootClock()).IsCatchingUp
 }
 
 // listRespondents requires the mutex.

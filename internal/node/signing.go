@@ -75,7 +75,7 @@ func (n *node) publishView() {
 	}
 	n.height.CaughtUp, n.height.MayBeSlow = !n.isCatchingUp, !n.signing.isHaltReported
 	n.height.IsAtHaltHeight = n.isHaltHeight(n.height.State.Height)
-	n.height.MayBeIsolated = n.lacksRespondents()
+	n.height.MayBeIsolated, n.height.HasChainContinued = n.lacksRespondents(), n.hasChainContinued()
 	n.signer.SetView(n.height.View)
 }
 

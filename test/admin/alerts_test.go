@@ -65,7 +65,7 @@ func (d *deployment) startPrometheus() string {
 }
 
 // waitForAlerts waits until the expected alerts, and no others, have been firing for three seconds. It disregards the
-// latency alerts, which depend on the machine.
+// alerts about latency and disk space, which depend on the machine.
 func waitForAlerts(t *testing.T, prometheusURL string, expected ...string) {
 	t.Helper()
 	matchingSince := time.Now()
@@ -80,7 +80,7 @@ func waitForAlerts(t *testing.T, prometheusURL string, expected ...string) {
 		require.NoError(collect, json.Unmarshal(body.Bytes(), &response))
 		var active []string
 		for _, alert := range response.Data.Alerts {
-			if name := alert.Labels["alertname"]; !strings.HasSuffix(name, "Slow") {
+			if name := alert.Labels["alertname"]; !strings.HasSuffix(name, "Slow") && name != "SignerDiskFilling" {
 				active = append(active, alert.Labels["severity"]+" "+name)
 			}
 		}
@@ -181,4 +181,36 @@ func TestOneCauseHidesNoOther(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(),
 		"../../.tools/prometheus/usr/bin/promtool", "test", "rules", "testdata/alerts.yml").CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+func TestHaltHeightIsPlannedStopUntilChainResumes(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", replicaNames...)
+	d.configureChain(blockingPower)
+	for _, name := range operatorNodes {
+		d.processes[name].commandLine += " --halt-height 12"
+	}
+	d.start("outsider", "primary", "standby")
+	d.waitForStatus("PLANNED STOP")
+	d.Run("haltsafe signer check-stop --home $ADMIN --node primary,standby")
+	d.stop(operatorNodes...)
+	require.Regexp(t, `key_stop_planned\{.*\} 1`, d.runf("curl -s %s:26690/metrics", d.processes["main/a"].host))
+	require.NotContains(t, d.waitForStatus("PLANNED STOP"), "CRITICAL")
+	for _, name := range operatorNodes {
+		d.processes[name].commandLine += " --halt-height 0"
+	}
+	d.start(operatorNodes...)
+	d.waitForStatus("Cluster main: ready")
+}
+
+func TestHaltHeightThatChainPassesIsNoPlannedStop(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", replicaNames...)
+	d.configureChain(minorPower)
+	for _, name := range operatorNodes {
+		d.processes[name].commandLine += " --halt-height 12"
+	}
+	d.start("outsider", "primary", "standby")
+	d.waitForOutput("haltsafe node status --node "+d.getURL("primary"), "continued past halt_height")
+	d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq '.keys[0].phase == \"planned-stop\"'", "false")
 }

@@ -4,8 +4,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
 func TestRollingRestartKeepsSigningAndMarks(t *testing.T) {
@@ -175,8 +178,24 @@ func (c *cluster) waitForHTTP(replica, path string, expectedStatus int) (body st
 func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
-	requireSignature(t, c.generateKey("hub"), replicaA, newPrevote(42, 1))
-	c.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+c.Join("absent.sock"))
+	credential := c.generateKey("hub")
+	requireSignature(t, credential, replicaA, newPrevote(42, 1))
+	rpcServer := httptest.NewServer(http.NotFoundHandler())
+	defer rpcServer.Close()
+	c.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+c.Join("absent.sock"),
+		"--rpc", rpcServer.URL)
+	network := platform.NewProduction().Network
+	connection, err := client.Dial(t.Context(), network, credential, credential.Replicas[replicaA])
+	require.NoError(t, err)
+	hello := protocol.NodeFrame{Key: credential.GetKeyID(), Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}
+	connection.Send(transport.KindMessage, hello.Encode())
+	answered := make(chan struct{})
+	closeAnswered := sync.OnceFunc(func() { close(answered) })
+	go func() {
+		defer closeAnswered()
+		_ = client.ServeFrames(t.Context(), connection, func(*protocol.ReplicaFrame) { closeAnswered() })
+	}()
+	<-answered
 	c.waitForHTTP("a", "/readyz", http.StatusOK)
 	metrics := c.waitForHTTP("a", "/metrics", http.StatusOK)
 	require.Regexp(t, `haltsafe_signer_key_mark_height\{.*key="hub"\} 42\n`, metrics)

@@ -43,6 +43,8 @@ type Admin struct {
 	// view, if set, replaces the registry of a read-only home, with entries that the home has not stored.
 	view      atomic.Pointer[registry.Registry]
 	viewMutex sync.Mutex
+	// statusKeys, unless it is nil, has the only keys that a Status covers.
+	statusKeys map[protocol.KeyID]bool
 }
 
 // Open reads the admin home at path. The home of a key holder serves too, except for issuing certificates.

@@ -60,8 +60,11 @@ func diagnoseProblems(status Status) []Problem {
 	}
 	var keyProblems []Problem
 	affectedKeys := map[Problem][]string{}
+	// The replicas work if they can sign for any key. The fence of another then lies with that key, or with its chain.
+	canSignAny := slices.ContainsFunc(status.Keys, func(key KeyReport) bool { return key.isExpected() && key.CanSign })
 	for _, key := range status.Keys {
 		for _, problem := range diagnoseKey(key) {
+			problem.isExternal = problem.isExternal || canSignAny && !key.CanSign
 			if affectedKeys[problem] == nil && status.HasAnswer() {
 				keyProblems = append(keyProblems, problem)
 			}
@@ -180,6 +183,17 @@ func diagnoseKey(key KeyReport) []Problem {
 			Severity: SeverityNotice, Summary: "not a validator yet", isExternal: true,
 			Remedy: "Stake the key, and check that its node has caught up.",
 		}}
+	case PhasePlannedStop:
+		problem := Problem{
+			Severity: SeverityNotice, Summary: "the chain is halted as planned", isExternal: true,
+			Remedy: "Restart the nodes with the new release. The chain resumes once enough validators have done so.",
+		}
+		if key.StopHeight == 0 {
+			return append(diagnoseFences(key), problem)
+		}
+		problem.Summary = fmt.Sprintf("has reached its stop height %d", key.StopHeight)
+		problem.Remedy = "To let it sign again, run `haltsafe signer stop-height KEY --lift`."
+		return []Problem{problem}
 	case PhaseInactive:
 		return []Problem{{
 			Severity: SeverityWarning, Summary: "has no node and no voting power, so it may be jailed", isExternal: true,
@@ -201,6 +215,12 @@ func diagnoseKey(key KeyReport) []Problem {
 				"online, and the key cannot migrate.",
 			Summary: "counts as restored on " + strings.Join(key.awaitingReplicas, ", ") +
 				", which has not heard both peers since its log was lost",
+		})
+	}
+	if !key.Stock && key.Signing && len(key.laggingReplicas) == 0 && slices.ContainsFunc(key.Nodes, NodeReport.isBehind) {
+		problems = append(problems, Problem{
+			Severity: SeverityNotice, Summary: "one of its nodes is behind, and could not take over", isExternal: true,
+			Remedy: "Find it under `nodes` with --json, and check its peers with `haltsafe node status`.",
 		})
 	}
 	if len(key.laggingReplicas) > 0 {

@@ -39,7 +39,7 @@ func (a *Admin) planStockArrivals(
 	ctx context.Context, next *change, arrivals []stockArrival, awaitsHistory bool,
 ) error {
 	a.planUnrecordedReturns(ctx, next, arrivals, awaitsHistory)
-	current, needsEveryReplica, hasRecovery := a.GetRegistry(), false, false
+	current, needsEveryReplica, needsUpgrade := a.GetRegistry(), false, false
 	isChainWatched := map[string]bool{}
 	for id := range current.FindWatchedKeys() {
 		isChainWatched[current.Keys[id].ChainID] = true
@@ -48,7 +48,7 @@ func (a *Admin) planStockArrivals(
 		key := arrival.key
 		isRecovery := !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
 		isArriving := !key.Activated || isRecovery
-		needsEveryReplica, hasRecovery = needsEveryReplica || isArriving, hasRecovery || isRecovery
+		needsEveryReplica, needsUpgrade = needsEveryReplica || isArriving, needsUpgrade || isRecovery
 		if !isArriving || arrival.isRepetition || arrival.source == nil {
 			continue
 		}
@@ -57,6 +57,10 @@ func (a *Admin) planStockArrivals(
 		}
 		if floor, found := arrival.source.ClaimFloors[key.ID()]; found {
 			next.raiseClaimFloor(current, key.ID(), floor)
+		}
+		if stop := arrival.source.StopHeights[key.ID()]; stop.GetLimit() != current.StopHeights[key.ID()].GetLimit() {
+			next.setStopHeight(current, key.ID(), stop)
+			needsUpgrade = true
 		}
 		root, ownRoot := arrival.source.StockRoots[key.ChainID], current.StockRoots[key.ChainID]
 		// A root that other keys rely on stays.
@@ -69,10 +73,10 @@ func (a *Admin) planStockArrivals(
 		return nil
 	}
 	all := a.sendCommands(ctx, nil, noKeys)
-	if err := checkEveryReplica(all); err != nil || !hasRecovery {
+	if err := checkEveryReplica(all); err != nil || !needsUpgrade {
 		return err
 	}
-	return a.checkUpgraded(all, "record the recovery of a stock key, and could later use an obsolete mark")
+	return a.checkUpgraded(all, "record the recovery or the stop height of a stock key")
 }
 
 // checkFileExport refuses a recovery or reuse of a key that target has exported to a file, whose signer may still run.

@@ -30,6 +30,8 @@ type KeyReport struct {
 	State protocol.KeyState `json:"state"`
 	// Phase follows from the other fields. See decidePhase.
 	Phase Phase `json:"phase"`
+	// StopHeight, unless it is zero, is the last height that a stock key may sign.
+	StopHeight int64 `json:"stop_height,omitempty"`
 	// Recovering means that a stock key cannot be exported or migrated until a new precommit of it has committed.
 	Recovering bool `json:"recovering,omitempty"`
 	// CanSign means that a key-holding replica is part of an unfenced majority.
@@ -65,10 +67,13 @@ type KeyReport struct {
 	hasKeyHolder, hasEveryKeyHolder bool
 	// liveMemberCounts has protocol.KeyStatus.LiveMembers by replica index.
 	liveMemberCounts [protocol.MaxReplicas]int
+	// signatureAge is the time since the key's last signature, or since the latest start of a replica if that is less.
+	signatureAge time.Duration
 	// hasPendingClaim means that the claim of a migration is signed, and can still commit.
 	hasPendingClaim bool
 	awaitsStake     bool
 	isSpare         bool
+	isStopPlanned   bool
 	// hasStaleClaims means that no replica knows the claims at the mark.
 	hasStaleClaims bool
 	// isInactive is protocol.KeyStatus.IsInactive for the whole cluster.
@@ -113,6 +118,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 			report.State, report.awaitingReplicas = protocol.StateRestored, append(report.awaitingReplicas, member.Name)
 		}
 		report.liveMemberCounts[status.Replica.Index] = status.LiveMembers
+		report.StopHeight = max(report.StopHeight, status.StopHeight)
 		report.LockWait = cmp.Or(report.LockWait, status.LockWait)
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
 		switch {
@@ -150,6 +156,10 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		}
 	}
 	report.Halted, report.MayBeIsolated = readHalt(unfenced)
+	// A replica that is behind the others may not know that the chain has resumed.
+	report.isStopPlanned = slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		return status.IsStopPlanned && (status.StopHeight > 0 || status.Height+1 >= chainHeight)
+	})
 	// Halted nodes differ by at most one height.
 	report.MayBeIsolated = report.MayBeIsolated || report.Halted && !key.Stock && chainHeight > unfencedHeight+1
 	markLagLimit := int64(maxMarkLag)
@@ -286,9 +296,9 @@ func (r *KeyReport) applyActivity(all replies, isWatched bool) {
 			latest.Refusal = activity.Refusal
 		}
 	}
+	r.signatureAge = min(uptime, latest.SignatureAge)
 	// The mark does not trail a node that is catching up.
-	if !isWatched && !r.Halted && !r.hasJustArrived && r.hasEveryKeyHolder &&
-		min(uptime, latest.SignatureAge) > maxSignatureAge {
+	if !isWatched && !r.Halted && !r.hasJustArrived && r.hasEveryKeyHolder && r.signatureAge > maxSignatureAge {
 		r.isVoting = false
 	}
 	if latest.Refusal != "" && latest.SignatureAge > max(latest.RefusalAge, signatureLifetime) {

@@ -23,6 +23,8 @@ type NodeReport struct {
 
 func (n NodeReport) canTakeOver() bool { return n.Lag != nil && *n.Lag <= maxVoteLag }
 
+func (n NodeReport) isBehind() bool { return n.Lag != nil && *n.Lag > protocol.MaxNodeLag }
+
 // listNodeReports combines what the key holders know of the nodes of one key. routes has, for each Haltsafe node with a
 // credential for the key, the indexes of the key holders to which it is connected.
 func (r KeyReport) listNodeReports(
@@ -61,7 +63,7 @@ func (r KeyReport) listNodeReports(
 	}
 	for index, node := range nodes {
 		// The node may be asking a key holder that does not say so.
-		if !r.Stock && !node.canTakeOver() && hasEarlierRelease {
+		if !r.Stock && !node.canTakeOver() && (hasEarlierRelease || !r.hasEveryKeyHolder) {
 			nodes[index].Lag = nil
 		}
 	}

@@ -8,6 +8,7 @@ const (
 	PhaseLeaving      Phase = "leaving"
 	PhaseArriving     Phase = "arriving"
 	PhaseElsewhere    Phase = "elsewhere"
+	PhasePlannedStop  Phase = "planned-stop"
 	PhaseRefused      Phase = "refused"
 	PhaseUnstaked     Phase = "unstaked"
 	PhaseUnknown      Phase = "unknown"
@@ -29,10 +30,11 @@ func decidePhase(key KeyReport) Phase {
 		phase Phase
 		holds bool
 	}{
-		// Custody: the key is not expected to sign here.
+		// Custody and plans: the key is not expected to sign here.
 		{PhaseLeaving, key.Leaving},
 		{PhaseArriving, key.isAboutToArrive},
 		{PhaseElsewhere, key.Moved},
+		{PhasePlannedStop, key.isStopPlanned},
 		// A refusal is evidence even if a replica is silent. The absence of a node is not.
 		{PhaseRefused, key.Refusal != "" && (key.CanSign || key.NodeCount == 0)},
 		{PhaseUnknown, key.mayHaveUnseenNode},
@@ -81,6 +83,15 @@ func (r KeyReport) isFailing() bool {
 	}
 }
 
+// isFencedEverywhere reports whether the key is in service, and no replica can sign for it.
+func (r KeyReport) isFencedEverywhere() bool { return r.isExpected() && !r.CanSign }
+
+// isExpected reports whether the key should be able to sign here, now or when its chain resumes.
+func (r KeyReport) isExpected() bool {
+	isStopped := r.Phase == PhasePlannedStop && r.StopHeight > 0
+	return r.Phase.isInService() && r.Phase != PhaseLeaving && r.Phase != PhaseArriving && !isStopped
+}
+
 // Verdict summarizes a cluster.
 type Verdict string
 
@@ -90,6 +101,7 @@ const (
 	VerdictNotSigning  Verdict = "NOT SIGNING"
 	VerdictDegraded    Verdict = "DEGRADED"
 	VerdictChainHalted Verdict = "CHAIN HALTED"
+	VerdictPlannedStop Verdict = "PLANNED STOP"
 	VerdictReady       Verdict = "ready"
 )
 
@@ -108,6 +120,8 @@ func decideVerdict(status Status) Verdict {
 	case status.countPhase(PhaseInactive) > 0:
 		// Only the operator knows whether the key is jailed, or was rotated and awaits its removal.
 		return VerdictUnknown
+	case status.countPhase(PhasePlannedStop) > 0:
+		return VerdictPlannedStop
 	}
 	return VerdictReady
 }

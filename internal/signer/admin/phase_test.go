@@ -185,7 +185,8 @@ func TestPhaseAgreesWithProblemsAndGlossary(t *testing.T) {
 	inputs := []*bool{
 		&key.Leaving, &key.isAboutToArrive, &key.Moved, &key.CanSign, &key.mayHaveUnseenNode, &key.awaitsStake,
 		&key.isSpare, &key.Stock, &key.isInactive, &key.MayBeIsolated, &key.lacksChainView, &key.isVoteMissing,
-		&key.Halted, &key.isVoting, &hasNode, &hasMark, &hasRefusal, &hasMinHeight,
+		&key.Halted, &key.isVoting, &key.isStopPlanned,
+		&hasNode, &hasMark, &hasRefusal, &hasMinHeight,
 	}
 	phases, counts, refusals := map[Phase]bool{}, map[bool]int64{true: 1}, map[bool]string{true: "refused"}
 	for combination := range 1 << len(inputs) {

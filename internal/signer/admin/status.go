@@ -34,7 +34,8 @@ type Status struct {
 	Cluster   string     `json:"cluster"`
 	ClusterID chain.Hash `json:"cluster_id"`
 	Verdict   Verdict    `json:"verdict"`
-	// ReplicasReady means that every replica runs, can write, hears its peers and is unfenced for every key in service.
+	// ReplicasReady means that every replica runs, can write, hears its peers and is unfenced for every key that
+	// another can sign for. That must be at least one, if any is in service.
 	ReplicasReady bool `json:"replicas_ready"`
 	// Ready adds that no chain is halted, and that every key which has ever signed still does.
 	Ready bool `json:"ready"`
@@ -94,6 +95,9 @@ func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Stat
 	})
 	a.refreshEarlyReplies(ctx, all, replyTimes)
 	status := newStatus(a.GetRegistry(), all)
+	if a.statusKeys != nil {
+		status.selectKeys(a.statusKeys)
+	}
 	for index, problem := range status.Problems {
 		if problem.Command != "" {
 			status.Problems[index].Command = fmt.Sprintf("haltsafe %s --home '%s'",
@@ -127,28 +131,49 @@ func (a *Admin) refreshEarlyReplies(ctx context.Context, all replies, replyTimes
 	calls.Wait()
 }
 
-// WaitUntilReady polls until Status.ReplicasReady holds or ctx ends.
+// WaitUntilReady polls until Status.ReplicasReady holds and every key in service is unfenced, or ctx ends.
 func (a *Admin) WaitUntilReady(ctx context.Context) error {
-	_, err := a.WaitForReadyStatus(ctx)
-	return err
+	status, isReady := a.waitForStatus(ctx, KeyReport.isFencedEverywhere)
+	if isReady {
+		return nil
+	}
+	return status.newUnreadyError()
 }
 
-// WaitForReadyStatus is WaitUntilReady, and also returns the status from which its result follows.
+// WaitForReadyStatus returns a status with ReplicasReady, or the last one and an error. Until ctx ends, it also waits
+// for each fenced key that has a node and needs no command.
 func (a *Admin) WaitForReadyStatus(ctx context.Context) (Status, error) {
+	status, _ := a.waitForStatus(ctx, func(key KeyReport) bool {
+		needsCommand := func(fence protocol.Fence) bool { return fence.Command != "" }
+		return key.isFencedEverywhere() && key.NodeCount > 0 &&
+			!slices.ContainsFunc(slices.Collect(maps.Values(key.Fences)), needsCommand)
+	})
+	if status.ReplicasReady {
+		return status, nil
+	}
+	return status, status.newUnreadyError()
+}
+
+// waitForStatus polls until the replicas are ready and no key is pending, or ctx ends.
+func (a *Admin) waitForStatus(ctx context.Context, isPending func(KeyReport) bool) (status Status, isReady bool) {
 	for timeout := statusTimeout; ; {
 		started := time.Now()
 		// The last poll must finish, or it would report every replica as unreachable.
-		status := a.getStatusWithin(context.WithoutCancel(ctx), timeout)
-		if status.ReplicasReady {
-			return status, nil
+		status = a.getStatusWithin(context.WithoutCancel(ctx), timeout)
+		if status.ReplicasReady && !slices.ContainsFunc(status.Keys, isPending) {
+			return status, true
 		}
 		if time.Since(started) >= timeout {
 			timeout = min(2*timeout, maxStatusTimeout)
 		}
 		if !platform.Sleep(ctx, pollInterval) {
-			return status, fmt.Errorf("cluster %q is not ready: %s", status.Cluster, status.Problems[0].Summary)
+			return status, false
 		}
 	}
+}
+
+func (s Status) newUnreadyError() error {
+	return fmt.Errorf("cluster %q is not ready: %s", s.Cluster, s.Problems[0].Summary)
 }
 
 // waitForCompleteStatus is GetStatus for a guard. It gives a busy replica more time, and the nodes of one that has
@@ -229,14 +254,19 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		report.applyPhase()
 		status.Keys = append(status.Keys, report)
 	}
-	status.applyRedundancy()
-	status.Problems = diagnoseProblems(status)
-	status.ReplicasReady = !slices.ContainsFunc(status.Problems, func(problem Problem) bool {
+	status.summarize()
+	return status
+}
+
+// summarize sets the fields that follow from Replicas and Keys.
+func (s *Status) summarize() {
+	s.applyRedundancy()
+	s.Problems = diagnoseProblems(*s)
+	s.ReplicasReady = !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
 		return problem.Severity != SeverityNotice && !problem.isExternal
 	})
-	status.Verdict = decideVerdict(status)
-	status.Ready = status.Verdict == VerdictReady
-	return status
+	s.Verdict = decideVerdict(*s)
+	s.Ready = s.Verdict == VerdictReady
 }
 
 func newReplicaReport(member registry.Member, reply reply) ReplicaReport {

@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -145,4 +146,30 @@ func TestReportMigratedKeyAfterItsNodesLeave(t *testing.T) {
 	source.NodeCount = 0
 	report = newKeyReport(registry.Key{}, cluster, []*protocol.KeyStatus{source})
 	require.True(t, report.Moved && !report.CanSign)
+}
+
+func TestOneFencedKeyLeavesReplicasReady(t *testing.T) {
+	contents, all := newTwoSiteCluster()
+	fenceSecondKey(0, 1, 2)(all)
+	status := newStatus(contents, all)
+	require.True(t, status.ReplicasReady)
+	require.Equal(t, VerdictNotSigning, status.Verdict)
+	for index, key := range slices.Clone(status.Keys) {
+		status := newStatus(contents, all)
+		status.selectKeys(map[protocol.KeyID]bool{key.ID(): true})
+		require.Equal(t, []bool{index == 0, index == 0}, []bool{status.Ready, status.ReplicasReady})
+		require.Contains(t, formatScreen(status), fmt.Sprint(1-index, " of 1 keys signing"))
+	}
+
+	// A replica that has yet to join its peers for one key is not ready.
+	contents, all = newTwoSiteCluster()
+	fenceSecondKey(0)(all)
+	require.False(t, newStatus(contents, all).ReplicasReady)
+}
+
+func TestStatusNamesKeyWhoseStandbyIsBehind(t *testing.T) {
+	contents, all := newTwoSiteCluster()
+	require.Empty(t, newStatus(contents, all).Problems)
+	all[1].status.Keys[1].Nodes[1].Height = 10
+	require.Contains(t, formatScreen(newStatus(contents, all)), "key key-1: one of its nodes is behind")
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
+const noHolderReason = "no key holder would be left in an unfenced majority"
+
 // StopReport says whether the processes of a StopSpec can stop now.
 type StopReport struct {
 	// CanStop means that the status has evidence that no key would miss a block.
@@ -65,7 +67,7 @@ func checkStop(spec StopSpec, status Status, contents *registry.Registry, site *
 	}
 	keysByReason, isWatched := map[string][]string{}, contents.FindWatchedKeys()
 	for _, key := range status.Keys {
-		if !key.Phase.isInService() || isException[key.ID()] {
+		if !key.Phase.isInService() || key.Phase == PhasePlannedStop && key.StopHeight > 0 || isException[key.ID()] {
 			continue
 		}
 		if reason := status.findStopObstacle(key, target, isWatched[key.ID()]); reason != "" {
@@ -108,12 +110,20 @@ func (s Status) findStopObstacle(key KeyReport, target stopTarget, isWatched boo
 	switch {
 	case key.Phase == PhaseLeaving || key.Phase == PhaseArriving || key.isSignedAway:
 		return "it is migrating: finish that first"
+	case key.Phase == PhasePlannedStop:
+		// Its nodes stop to be upgraded, but only replicas that keep running spare it a halt proof or a new lease.
+		if len(target.replicaIndexes) == 0 || len(s.findRemainingHolders(key, target)) > 0 {
+			return ""
+		}
+		return noHolderReason
 	case key.Phase != PhaseSigning && key.Phase != PhaseHalted:
 		return fmt.Sprintf("its phase is already %s: see `haltsafe signer status`, or accept that with --except", key.Phase)
+	case key.Phase == PhaseSigning && key.signatureAge > signatureLifetime:
+		return fmt.Sprintf("it has signed nothing for over %v", signatureLifetime)
 	}
 	isHolder := s.findRemainingHolders(key, target)
 	if len(isHolder) == 0 {
-		return "no key holder would be left in an unfenced majority"
+		return noHolderReason
 	}
 	remaining := slices.DeleteFunc(slices.Clone(key.Nodes), func(node NodeReport) bool {
 		isStopped := target.hasNode[node.Name]

@@ -109,6 +109,9 @@ func TestStopCheckOfNativeKeys(t *testing.T) {
 
 		{replicaA, fenceSecondKey(2), "key key-1: no key holder would be left"},
 		{replicaA, fenceSecondKey(0), "^Yes"},
+		{replicaA, func(all replies) {
+			all[0].status.Uptime, all[1].status.Uptime, all[2].status.Uptime = time.Minute, time.Minute, time.Minute
+		}, "it has signed nothing for over 10s"},
 		{replicaA, fenceSecondKey(0, 1, 2), "its phase is already fenced"},
 		{replicaA, func(all replies) { all[2] = reply{err: errors.New("down")} }, "^No.*\n.*w is unavailable"},
 		{replicaA, func(all replies) { all[1].status.PeersAlive[2] = false }, "b does not hear replica w"},

@@ -56,6 +56,8 @@ type AttachmentStatus struct {
 	Connected bool `json:"connected"`
 	// NodeState compares the node's height with the chain's. It is unknown without a recent answer of its RPC server.
 	NodeState protocol.NodeState `json:"node_state,omitempty"`
+	// IsRPCUp and IsReferenceRPCUp mean that the server has recently answered.
+	IsRPCUp, IsReferenceRPCUp bool `json:"-"`
 	// Problem is the current fault of the connection, the RPC server or the node, if any.
 	Problem string `json:"problem,omitempty"`
 	Remedy  string `json:"remedy,omitempty"`

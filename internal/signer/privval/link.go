@@ -84,6 +84,7 @@ func (l *link) getStatus() AttachmentStatus {
 	}
 	progress := watcher.GetNodeProgress(status.RPCAddress)
 	status.NodeState = getNodeState(progress, view)
+	status.IsRPCUp, status.IsReferenceRPCUp = progress != nil, watcher.GetNodeProgress(status.ReferenceRPCAddress) != nil
 	hasLostVote := status.Connected && !view.IsStale && l.requester.hasLostVote()
 	// A node that is behind a live chain also stays at one height.
 	mayBeHalted := view.IsHalted || status.NodeState == protocol.NodeCurrent

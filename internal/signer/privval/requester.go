@@ -223,5 +223,6 @@ func (r *requester) isDecidingHeight(height int64) bool {
 		return false
 	}
 	status := r.backend.GetKeyStatus(r.key.ID())
-	return status != nil && status.Lease.IsCurrent && status.Lease.View.IsKnown && status.Lease.View.Height+1 == height
+	return status != nil && status.Lease.IsCurrent && status.Lease.View.IsKnown && status.Lease.View.Height+1 == height &&
+		(status.StopHeight == 0 || height <= status.StopHeight)
 }

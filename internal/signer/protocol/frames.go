@@ -174,6 +174,8 @@ type Report struct {
 	MayBeSlow bool `json:"may_be_slow,omitempty"`
 	// MayBeIsolated qualifies Halted: the validators that the node cannot reach could be committing.
 	MayBeIsolated bool `json:"may_be_isolated,omitempty"`
+	// IsAtHaltHeight means that the node has stopped on purpose, and knows of no later block.
+	IsAtHaltHeight bool `json:"at_halt_height,omitempty"`
 	// GenesisHash and Claims count only in an administrator's Command.
 	GenesisHash chain.Hash       `json:"genesis_hash,omitzero"`
 	Claims      chain.ClaimEntry `json:"claims,omitzero"`

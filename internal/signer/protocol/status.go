@@ -125,6 +125,9 @@ type KeyStatus struct {
 	NodeReportsHalt *bool `json:"node_reports_halt,omitempty"`
 	// MayBeIsolated qualifies ShowsHalt: every node that reports the halt may be cut off from a live chain.
 	MayBeIsolated bool `json:"may_be_isolated,omitempty"`
+	// IsStopPlanned means that the key's nodes have stopped at their halt height, or that a stock key has reached its
+	// stop height, and that the chain is not known to need the key again.
+	IsStopPlanned bool `json:"stop_planned,omitempty"`
 	// BlockedByPendingClaim repeats Report.BlockedByPendingClaim.
 	BlockedByPendingClaim bool `json:"promised,omitempty"`
 	// Machines are the identities that this replica has seen unfenced, until a claim lists machines.
@@ -152,6 +155,8 @@ type KeyStatus struct {
 	TakeOver  bool           `json:"take_over,omitempty"`
 	Migration Migration      `json:"migration,omitzero"`
 	Missed    []MissedBlocks `json:"missed,omitempty"`
+	// MissCounts serves the replica's metrics.
+	MissCounts MissCounts `json:"-"`
 }
 
 // ShowsHalt reports whether operators are told of a halt. Halted, which serves halt proofs, begins before the nodes

@@ -37,6 +37,8 @@ type StockStatus struct {
 	IsRecovering bool `json:"recovering,omitempty"`
 	// IsChainIndependent means that an RPC of this replica shows a live chain that needs no key of the cluster.
 	IsChainIndependent bool `json:"chain_independent,omitempty"`
+	// StopHeight, unless it is zero, is the last height that the key may sign.
+	StopHeight int64 `json:"stop_height,omitempty"`
 	// HasLoggedLease means that the log shows a lease since the key's last arrival or retirement.
 	HasLoggedLease bool `json:"logged_lease,omitempty"`
 	// RetireToken is the SurrenderToken of the last command that has retired the key in this process.
@@ -52,4 +54,20 @@ type StockCommand struct {
 	IsRecovery bool `json:"recovery,omitempty"`
 	// SurrenderToken goes with Retire, and is drawn for each attempt.
 	SurrenderToken uint64 `json:"surrender_token,omitempty,string"`
+}
+
+// StopHeight is the last height of a stock key before a planned halt or move.
+type StopHeight struct {
+	Revision uint64 `json:"revision"`
+	Height   int64  `json:"height"`
+	// IsLifted lets the key sign above Height. A halt there still counts as planned.
+	IsLifted bool `json:"lifted,omitempty"`
+}
+
+// GetLimit returns the last height that the key may sign, or zero for none.
+func (s StopHeight) GetLimit() int64 {
+	if s.IsLifted {
+		return 0
+	}
+	return s.Height
 }

@@ -28,4 +28,6 @@ type View struct {
 	MayBeIsolated bool
 	// IsAtHaltHeight means that the node has stopped on purpose, so a lack of votes is no sign of isolation.
 	IsAtHaltHeight bool
+	// HasChainContinued qualifies IsAtHaltHeight: other nodes have committed a later block.
+	HasChainContinued bool
 }

@@ -2,7 +2,7 @@
 // credentials and stock nodes. Every replica and the admin home hold a copy. Copies merge in any
 // order to the same result, so a replica that was down or restored catches up from any other.
 //
-// The registry says which keys exist, never what they may sign.
+// The registry says which keys exist. It can restrict what they sign, and never permits a signature.
 package registry
 
 import (
@@ -44,6 +44,8 @@ type Registry struct {
 	// StockRoots are those of stock chains.
 	StockRoots  map[string]chainwatch.TrustRoot     `json:"stock_roots,omitempty"`
 	ClaimFloors map[protocol.KeyID]lease.ClaimFloor `json:"claim_floors,omitempty"`
+	// StopHeights are set only once every replica runs release 0.4.0.
+	StopHeights map[protocol.KeyID]protocol.StopHeight `json:"stop_heights,omitempty"`
 }
 
 // Cluster lists the replicas. Their order is their index in the replication protocol.
@@ -111,6 +113,7 @@ func (r *Registry) NewChange() *Registry {
 		Attachments: map[string]Attachment{}, TrustRoots: map[string]TrustRoot{}, RevokedNames: map[string]bool{},
 		Marks:      map[protocol.KeyID]Mark{},
 		StockRoots: map[string]chainwatch.TrustRoot{}, ClaimFloors: map[protocol.KeyID]lease.ClaimFloor{},
+		StopHeights: map[protocol.KeyID]protocol.StopHeight{},
 	}
 }
 
@@ -144,6 +147,8 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 		mergeMarks(merged.Marks, r.Marks, other.Marks),
 		mergeEntries(merged.StockRoots, r.StockRoots, other.StockRoots, chainwatch.TrustRoot.GetRank),
 		mergeEntries(merged.ClaimFloors, r.ClaimFloors, other.ClaimFloors, lease.ClaimFloor.GetRank),
+		mergeEntries(merged.StopHeights, r.StopHeights, other.StopHeights,
+			func(stop protocol.StopHeight) uint64 { return stop.Revision }),
 	}
 	return merged, slices.Contains(changes, true)
 }

@@ -66,6 +66,7 @@ func (r *Replica) handleRequest(node *attachment, voteRequest *protocol.VoteRequ
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: err.Error()})
 		return
 	}
+	node.key.misses.noteRequest(request.Message)
 	if node.isNode && !node.isStandby {
 		r.notePrimaryRequest(node.key, min(request.Height, node.key.chain.GetProvenHeight()+1))
 	}
@@ -116,6 +117,7 @@ func (r *Replica) processRequest(request *request) {
 // logVote queues an entry that has just been accepted for the log.
 func (r *Replica) logVote(key *keyState, entry *safety.Entry, effects safety.Effects) {
 	key.policy.noteAccepted(key, entry)
+	key.misses.noteRequest(entry.Message)
 	r.pending.addVote(key, entry)
 	r.applyEffects(key, effects)
 	key.trustError = nil

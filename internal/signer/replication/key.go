@@ -46,6 +46,9 @@ type keyState struct {
 	// primaryHeight is the last height that a primary node has requested.
 	primaryHeight int64
 	missed        []protocol.MissedBlocks
+	misses        missCounter
+	// plannedHeight is the one after the halt height at which a node has last stopped. It outlasts the node's restart.
+	plannedHeight int64
 	stockKeyState
 
 	// These say that the key is listed in the pending batch, in changedKeys and in its chain's parkedKeys.

@@ -190,6 +190,12 @@ func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) e
 		return nil
 	}
 	if report := control.Report; report != nil {
+		if report.IsAtHaltHeight {
+			key.plannedHeight = report.Height
+		} else if node.report != nil && node.report.IsAtHaltHeight {
+			// The chain has continued without the node.
+			key.plannedHeight = 0
+		}
 		node.report, node.height, key.reportTime = report, report.Height, r.now
 		if report.Halted && !report.MayBeSlow && !report.MayBeIsolated {
 			key.haltHeight = report.Height

@@ -90,6 +90,7 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 	if !key.TryIssue(entry) {
 		return false
 	}
+	key.misses.noteIssued(entry.Message)
 	if !wasIssued && len(r.peers) > 0 {
 		r.pending.addIssued(key, entry)
 	}

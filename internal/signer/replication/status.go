@@ -4,11 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
-
-// maxReasonBytes bounds the reason of a missed block.
-const maxReasonBytes = 512
 
 // GetStatus describes the replica and its keys, in the order in which they were added.
 func (r *Replica) GetStatus(now time.Duration) protocol.Status {
@@ -51,6 +49,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 		}
 	}
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
+	status.MissCounts, status.IsStopPlanned = key.misses.counts, key.isStopPlanned(status.Lease.View.Height)
 	status.HasFinalMark = key.HasFinalMark()
 	status.HasUnknownForeignHeight = key.HasUnknownForeignHeight()
 	carried := key.chain.GetCarriedClaims()
@@ -191,8 +190,14 @@ func (k *keyState) getShownHeight() int64 {
 	)
 }
 
-// addMissed extends the list of missed blocks. Both nodes of a key report them, and the first reason stays.
-func (k *keyState) addMissed(run protocol.MissedBlocks) {
-	run.Reason = run.Reason[:min(len(run.Reason), maxReasonBytes)]
-	k.missed = protocol.AppendMissedBlocks(k.missed, run)
+// isStopPlanned is protocol.KeyStatus.IsStopPlanned. viewHeight is the last block of a stock chain, or zero.
+func (k *keyState) isStopPlanned(viewHeight int64) bool {
+	if !k.Stock {
+		return k.plannedHeight > 0 && k.getShownHeight() <= k.plannedHeight
+	}
+	mark, stop := k.GetHighWaterMark(), k.stopHeight
+	lastSlot := chain.Position{Height: stop.Height, Step: chain.StepPrecommit}
+	hasReached := viewHeight >= stop.Height || mark.Compare(lastSlot) >= 0
+	hasChainPassed := max(viewHeight, mark.Height-1) > stop.Height
+	return stop.Height > 0 && hasReached && (!stop.IsLifted || !hasChainPassed)
 }

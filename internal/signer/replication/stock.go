@@ -47,6 +47,11 @@ func (stockPolicy) validateRequest(request *request) error {
 // admitRequest applies the lease, and the choice of the active node, to a request that a member could accept.
 // With false it has answered or deferred the request.
 func (r stockPolicy) admitRequest(request *request) bool {
+	if limit := request.key.stopHeight.GetLimit(); limit > 0 && request.Height > limit {
+		reason := fmt.Sprintf("the key's stop height is %d", limit)
+		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: reason})
+		return false
+	}
 	switch decision := r.refreshHolder(request.key).DecideRequest(request.applyLock()); {
 	case decision.Verdict == lease.VerdictHold:
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})

@@ -101,7 +101,7 @@ func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	status.IsChainIndependent = key.hasRPC && key.isChainIndependent
 	status.HasLoggedLease = !key.GetMachines()[r.config.Index].IsZero()
 	status.IsRecovering = key.recoveryHeight > 0
-	status.RetireToken = key.retireToken
+	status.RetireToken, status.StopHeight = key.retireToken, key.stopHeight.GetLimit()
 	status.Lease = r.refreshHolder(key).GetStatus()
 	status.Halted = status.Lease.View.IsHalted && !status.Lease.View.AreNodesBehind
 	hasHeldLease := status.Lease.HasHeldLease()

@@ -30,6 +30,7 @@ type stockKeyState struct {
 	hasRPC        bool
 	hasNodes      [protocol.MaxReplicas]bool
 	claimFloor    lease.ClaimFloor
+	stopHeight    protocol.StopHeight
 	// durableEpochNumber follows the safety state's, once the write of writtenEpochNumber has ended.
 	writtenEpochNumber, durableEpochNumber uint64
 	// hasPast means that the log or an earlier command knew the key, which therefore is not new.
@@ -218,6 +219,13 @@ func (r *Replica) SetClaimFloors(floors map[protocol.KeyID]lease.ClaimFloor) {
 	}
 }
 
+// SetStopHeights gives those that the configuration holds.
+func (r *Replica) SetStopHeights(heights map[protocol.KeyID]protocol.StopHeight) {
+	for _, key := range r.activeKeys {
+		key.stopHeight = heights[key.id]
+	}
+}
+
 // ObserveChain shows a stock chain to its watched keys. observation is nil if no RPC responds. The result says
 // whether ObserveHalt could give one of them a lease.
 func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *lease.Observation) (awaitsHalt bool) {
@@ -280,7 +288,10 @@ func (r *Replica) noteMissedCommits(key *keyState, commits []lease.Commit) {
 		if precommit, isValidator := commit.Precommits[key.PublicKey]; !isValidator || precommit.IsPresent {
 			continue
 		}
-		reason := "the precommit was not requested, or reached the next proposer too late"
+		if limit := key.stopHeight.GetLimit(); limit > 0 && commit.Height > limit {
+			continue
+		}
+		reason := stockMissReasons[key.misses.findCause(commit.Height)]
 		if !key.holder.IsLeased(commit.Height) {
 			reason = "the key had no lease"
 		}

@@ -70,10 +70,19 @@ func (s *server) checkReadiness() error {
 		return fmt.Errorf("the replica %w", err)
 	}
 	signedHeights.AddStatuses(status.Keys)
+	// One key's fence may lie with its chain or its nodes, so only that of all keys counts against the replica.
+	var fenced *protocol.KeyStatus
 	for _, key := range status.Keys {
-		if key.Fence != nil && key.IsInService(signedHeights) {
-			return fmt.Errorf("key %v is fenced: %s", key.Key.PublicKey.Address(), key.Fence.Missing)
+		switch {
+		case !key.IsInService(signedHeights):
+		case key.Fence == nil:
+			return nil
+		default:
+			fenced = key
 		}
+	}
+	if fenced != nil {
+		return fmt.Errorf("no key can sign; key %v is fenced: %s", fenced.Key.PublicKey.Address(), fenced.Fence.Missing)
 	}
 	return nil
 }

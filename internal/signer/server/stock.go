@@ -112,6 +112,7 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 		s.replica.SetExportedKeys(isExported)
 		s.replica.SetWatchedKeys(isWatched)
 		s.replica.SetClaimFloors(contents.ClaimFloors)
+		s.replica.SetStopHeights(contents.StopHeights)
 		s.replica.SetAttachedReplicas(contents.FindAttachedReplicas())
 	})
 	s.privval.SetAttachments(attachments, watchedKeys)

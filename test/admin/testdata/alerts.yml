@@ -103,3 +103,89 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="SignerKeysIsolated"}', value: 1}]
+
+  - name: a planned halt raises no alert
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", chain_id="hub"}', values: 9+0x160}
+      - {series: 'haltsafe_signer_key_nodes{key="one", chain_id="hub"}', values: 2+0x160}
+      - {series: 'haltsafe_signer_key_fenced{key="one", chain_id="hub"}', values: 0+0x160}
+      - {series: 'haltsafe_signer_key_chain_halted{key="one", chain_id="hub"}', values: 1+0x160}
+      - {series: 'haltsafe_signer_key_stop_planned{key="one", chain_id="hub"}', values: 1+0x160}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  - name: a planned halt lasts
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", chain_id="hub"}', values: 9+0x160}
+      - {series: 'haltsafe_signer_key_nodes{key="one", chain_id="hub"}', values: 2+0x160}
+      - {series: 'haltsafe_signer_key_fenced{key="one", chain_id="hub"}', values: 0+0x160}
+      - {series: 'haltsafe_signer_key_chain_halted{key="one", chain_id="hub"}', values: 1+0x160}
+      - {series: 'haltsafe_signer_key_stop_planned{key="one", chain_id="hub"}', values: 1+0x160}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="SignerPlannedStopIsLong"}', value: 1}]
+
+  - name: each node asks one key holder
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", chain_id="hub"}', values: 9+1x160}
+      - {series: 'haltsafe_signer_key_nodes{key="one", chain_id="hub"}', values: 2+0x160}
+      - {series: 'haltsafe_signer_key_fenced{key="one", chain_id="hub"}', values: 0+0x160}
+      - {series: 'haltsafe_signer_node_lag_blocks{key="one", chain_id="hub", node="standby", instance="a"}', values: 0+1x160}
+      - {series: 'haltsafe_signer_node_lag_blocks{key="one", chain_id="hub", node="standby", instance="b"}', values: 1+0x160}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+
+  - name: a standby is behind
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", chain_id="hub"}', values: 9+1x160}
+      - {series: 'haltsafe_signer_key_nodes{key="one", chain_id="hub"}', values: 2+0x160}
+      - {series: 'haltsafe_signer_key_fenced{key="one", chain_id="hub"}', values: 0+0x160}
+      - {series: 'haltsafe_signer_node_lag_blocks{key="one", chain_id="hub", node="standby", instance="b"}', values: 0+1x160}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SignerStandbyBehind"}', value: 1}]
+
+  - name: a proposal is lost
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", chain_id="hub"}', values: 9+1x160}
+      - {series: 'haltsafe_signer_key_nodes{key="one", chain_id="hub"}', values: 2+0x160}
+      - {series: 'haltsafe_signer_key_fenced{key="one", chain_id="hub"}', values: 0+0x160}
+      - {series: 'haltsafe_signer_key_lost_proposals_total{key="one", chain_id="hub", cause="signed_late"}', values: 0+0x20 1+0x100}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SignerKeysLostProposals"}', value: 1}]
+
+  - name: both replicas reach the same one of two RPCs
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", chain_id="hub"}', values: 9+1x160}
+      - {series: 'haltsafe_signer_key_nodes{key="one", chain_id="hub"}', values: 2+0x160}
+      - {series: 'haltsafe_signer_key_fenced{key="one", chain_id="hub"}', values: 0+0x160}
+      - {series: 'haltsafe_signer_chain_rpc_up{chain_id="hub", rpc="one", instance="a"}', values: 1+0x160}
+      - {series: 'haltsafe_signer_chain_rpc_up{chain_id="hub", rpc="one", instance="b"}', values: 1+0x160}
+      - {series: 'haltsafe_signer_chain_rpc_up{chain_id="hub", rpc="two", instance="b"}', values: 0+0x160}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SignerChainHasOneRPC"}', value: 1}]
+
+  - name: a disk fills
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_disk_free_bytes', values: 9000000000-10000000x160}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="SignerDiskFilling"}', value: 1}]

@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// SetStopHeight gives the named stock keys a last height, or lifts it. A zero stop.Height keeps each key's own.
+func (a *Admin) SetStopHeight(ctx context.Context, names []string, stop protocol.StopHeight) error {
+	var keys []registry.Key
+	err := a.applyCheckedChange(ctx, func(current *registry.Registry, status Status, next *change) (err error) {
+		if keys, err = a.findKeys(names); err != nil {
+			return err
+		}
+		for _, key := range keys {
+			if !key.Stock {
+				return fmt.Errorf("key %q is for a Haltsafe chain, whose nodes take --halt-height", key.Name)
+			}
+			own := stop
+			if own.Height == 0 {
+				own.Height = current.StopHeights[key.ID()].Height
+			}
+			if own.Height > 0 {
+				next.setStopHeight(current, key.ID(), own)
+			}
+		}
+		// A stopped key holder could sign before it has learned the entry, and one of release 0.3.0 would never learn it.
+		if err := status.replies.joinErrors(); err != nil && !stop.IsLifted {
+			return fmt.Errorf("a stop height needs every replica, so start or replace it: %w", err)
+		}
+		return errors.Join(a.checkUpgraded(status.replies, "know stop heights"),
+			checkMarks(keys, status.replies.groupByKey(), stop.GetLimit()))
+	})
+	if err != nil {
+		return err
+	}
+	if err := checkMarks(keys, a.readStatuses(ctx, keys...), stop.GetLimit()); err != nil {
+		return fmt.Errorf("the keys have stopped, but too late: %w", err)
+	}
+	return nil
+}
+
+// checkMarks fails if one of keys has signed above limit, unless that is zero.
+func checkMarks(keys []registry.Key, statuses map[protocol.KeyID][]*protocol.KeyStatus, limit int64) error {
+	for _, key := range keys {
+		for _, status := range statuses[key.ID()] {
+			if limit > 0 && status.HighWaterMark.Height > limit {
+				return fmt.Errorf("key %q has reached height %d, which is above the stop height %d",
+					key.Name, status.HighWaterMark.Height, limit)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *change) setStopHeight(current *registry.Registry, id protocol.KeyID, stop protocol.StopHeight) {
+	if stop.Revision = current.StopHeights[id].Revision; stop != current.StopHeights[id] {
+		stop.Revision++
+		c.StopHeights[id] = stop
+	}
+}
