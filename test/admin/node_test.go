@@ -124,7 +124,7 @@ func TestRunbookStopsChainAtHaltHeight(t *testing.T) {
 		query := fmt.Sprintf("curl -s '%s/abci_query?path=/supply' | jq -r .result.response.height", d.getURL(name))
 		d.waitForOutput(query, "^"+height+"$")
 	}
-	d.waitForStatus("WARNING: key validator: the chain is halted")
+	d.waitForStatus("NOTICE: key validator: the chain is halted as planned")
 	for _, kill := range kills {
 		kill()
 	}
