@@ -164,11 +164,11 @@ func TestItemCrossesHubWithoutSlots(t *testing.T) {
 }
 
 func TestFalseInventoriesDoNotStarveRepair(t *testing.T) {
-	c := newCluster(4, 12)
+	c := newCluster(4, 40)
 	requester, holder, liars := c.flooders[0], c.flooders[1], c.flooders[2:]
 	for _, liar := range liars {
 		liar.claimedItems = 1 << 63
-		c.Connect(requester.Node, liar.Node, roundTrip)
+		c.Connect(requester.Node, liar.Node, 4*roundTrip)
 	}
 	c.Run(10 * time.Second)
 	holder.items = 1
@@ -178,5 +178,23 @@ func TestFalseInventoriesDoNotStarveRepair(t *testing.T) {
 	}
 	if count := liars[0].requestCount; count > 10 {
 		t.Errorf("a peer that never delivers got %d requests in 10 s, expected at most 10", count)
+	}
+}
+
+func TestAnswersToOnePeerAreLimited(t *testing.T) {
+	c := newCluster(5, 2)
+	requester, holder := c.flooders[0], c.flooders[1]
+	c.Connect(requester.Node, holder.Node, roundTrip)
+	c.Run(time.Second)
+	holder.requestCount = 0
+	for range 100 {
+		requester.Call(func() {
+			request := requester.AppendStatus([]byte{0, byte(mesh.ProtocolVotes)}, nil)
+			requester.Mesh.SendUrgent(requester.Mesh.GetPeers()[0], mesh.ProtocolFeeds, 0, request)
+		})
+		c.Run(10 * time.Millisecond)
+	}
+	if holder.requestCount != 11 {
+		t.Errorf("100 requests in 1 s got %d answers, expected 11", holder.requestCount)
 	}
 }

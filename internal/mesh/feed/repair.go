@@ -13,7 +13,8 @@ const (
 	// A request waits for its answer for a round trip of at most maxAnswerRoundTrip, and answerMargin.
 	maxAnswerRoundTrip = 300 * time.Millisecond
 	answerMargin       = 50 * time.Millisecond
-	// answerInterval spaces the answers to one peer for one topic. Earlier requests are ignored.
+	// answerInterval spaces the answers to one peer for one topic, after a burst of two: a repair, and the
+	// subscription that follows it. Earlier requests are ignored.
 	answerInterval = 100 * time.Millisecond
 	// maxBackoffDoublings bounds the interval between requests to a peer that announces items and delivers none.
 	maxBackoffDoublings = 4
@@ -104,6 +105,6 @@ func (f *Feeds) answerRequest(from *mesh.Peer, id mesh.ProtocolID, inventory []b
 	if f.mesh.Now() < *answerableAt || !from.HasWindow() {
 		return nil
 	}
-	*answerableAt = f.mesh.Now() + answerInterval
+	*answerableAt = max(*answerableAt+answerInterval, f.mesh.Now())
 	return f.topics[index].SendMissing(from, inventory)
 }
