@@ -4,6 +4,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -27,7 +28,7 @@ func (h Hash) IsZero() bool { return h == Hash{} }
 func (h Hash) String() string { return fmt.Sprintf("%X", h[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+func (h Hash) MarshalText() ([]byte, error) { return bytes.ToUpper(hex.AppendEncode(nil, h[:])), nil }
 
 // UnmarshalText accepts hex in either letter case.
 func (h *Hash) UnmarshalText(text []byte) error {
@@ -53,7 +54,9 @@ func (key PublicKey) Address() Address {
 func (key PublicKey) String() string { return base64.StdEncoding.EncodeToString(key[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (key PublicKey) MarshalText() ([]byte, error) { return []byte(key.String()), nil }
+func (key PublicKey) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, key[:]), nil
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (key *PublicKey) UnmarshalText(text []byte) error {

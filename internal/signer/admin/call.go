@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -147,6 +148,22 @@ func (a *Admin) callEndpoint(
 func (a *Admin) sendRequest(
 	ctx context.Context, endpoint transport.Endpoint, request control.Request, handleResponse func(control.Response) error,
 ) error {
+	if request.Update != nil && a.home.GetCredential().Subject.Role != pki.RoleObserver {
+		base := cmp.Or(a.home.GetDeltaBase(endpoint.Name), request.Update.Registry)
+		err := a.exchangeFrames(ctx, endpoint, request, base, handleResponse)
+		if !errors.Is(err, home.ErrNeedsRegistry) {
+			return err
+		}
+	}
+	return a.exchangeFrames(ctx, endpoint, request, nil, handleResponse)
+}
+
+// exchangeFrames is sendRequest on one connection. The request's update may travel as a delta from base, unless that is
+// nil.
+func (a *Admin) exchangeFrames(
+	ctx context.Context, endpoint transport.Endpoint, request control.Request, base *registry.Registry,
+	handleResponse func(control.Response) error,
+) error {
 	connection, err := a.dialReplica(ctx, endpoint)
 	if err != nil {
 		return err
@@ -157,6 +174,10 @@ func (a *Admin) sendRequest(
 		return err
 	}
 	request.Invocation = a.options.Invocation
+	whole := request.Update
+	if base != nil && connection.IsCompact() {
+		request.Update = new(whole.NewDelta(base))
+	}
 	if request.Update != nil {
 		request.Update = new(request.Update.OmitSignedRegistry())
 	}
@@ -167,15 +188,41 @@ func (a *Admin) sendRequest(
 			return errors.New("the replica has sent a second response")
 		}
 		hasResponse = true
-		var response control.Response
-		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
+		response, err := decodeResponse(frames[0].Payload, whole)
+		switch {
+		case errors.Is(err, home.ErrNeedsRegistry):
+			connection.Close(err)
+			return nil
+		case err != nil:
 			return fmt.Errorf("decode response: %w", err)
+		case response.Update != nil && response.Update.Registry != nil:
+			a.home.SetDeltaBase(endpoint.Name, response.Update.Registry)
 		}
 		if err := handleResponse(response); err != nil {
 			connection.Close(err)
 		}
 		return nil
 	})}
+}
+
+// decodeResponse takes the update of the request, which may be nil.
+func decodeResponse(payload []byte, sent *home.Update) (response control.Response, err error) {
+	if err := json.Unmarshal(payload, &response); err != nil {
+		return response, err
+	}
+	if response.Status != nil && response.KeyStatuses != nil {
+		if response.Status.Keys, err = response.KeyStatuses.ListStatuses(); err != nil {
+			return response, err
+		}
+	}
+	switch {
+	case sent == nil || response.Update == nil:
+	case response.Update.NeedsRegistry:
+		err = home.ErrNeedsRegistry
+	default:
+		*response.Update, err = response.Update.ExpandDelta(sent.Registry)
+	}
+	return response, err
 }
 
 // callEach runs call for every replica at once.

@@ -61,6 +61,8 @@ type Response struct {
 	Update  *home.Update    `json:"update,omitempty"`
 	Status  *ReplicaStatus  `json:"status,omitempty"`
 	Journal []journal.Entry `json:"journal,omitempty"`
+	// KeyStatuses replaces Status.Keys on a compact connection.
+	KeyStatuses *protocol.StatusList `json:"key_statuses,omitempty"`
 	// JournalCoverage accompanies Journal, except from a release before 0.4.0.
 	JournalCoverage *journal.Coverage `json:"journal_coverage,omitempty"`
 	JournalExchange *journal.Exchange `json:"journal_exchange,omitempty"`

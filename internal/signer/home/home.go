@@ -58,6 +58,9 @@ type SecretReader func() (keystore.Secret, error)
 
 // Home is an open home directory. It is safe for concurrent use.
 type Home struct {
+	// deltaBases has a *registry.Registry for each replica name.
+	deltaBases sync.Map
+
 	Path string
 
 	credential   atomic.Pointer[pki.Credential]

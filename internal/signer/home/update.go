@@ -22,6 +22,10 @@ type Update struct {
 	KeyAuthorization []byte `json:"key_authorization,omitempty"`
 	// Signed is a registry that an administrator or a key holder has signed. It travels to and from the witness.
 	Signed *pki.Document `json:"signed,omitempty"`
+	// Digest is set only in a delta. It is that of the whole registry's JSON, which is also the content of Signed.
+	Digest chain.Hash `json:"digest,omitzero"`
+	// NeedsRegistry comes alone, and answers a delta that the receiver cannot expand.
+	NeedsRegistry bool `json:"needs_registry,omitempty"`
 }
 
 // NewUpdate returns the home's registry, the list of keys that it lacks, and those of requestedKeys

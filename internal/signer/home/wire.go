@@ -7,7 +7,7 @@ import (
 
 // OmitSignedRegistry returns the update as it is sent: without Registry, if Signed has the same entries.
 func (u Update) OmitSignedRegistry() Update {
-	if u.Signed == nil {
+	if u.Signed == nil || u.IsDelta() {
 		return u
 	}
 	signed, err := decodeRegistry(u.Signed.Content)

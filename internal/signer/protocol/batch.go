@@ -19,24 +19,23 @@ const (
 type Frame interface {
 	*NodeFrame | *ReplicaFrame
 	Encode() []byte
-	encodeWith(share func(proof []byte) []byte) []byte
+	// encodeWith takes nil for a frame outside a batch.
+	encodeWith(*batchEncoder) []byte
 }
 
-// keepProof is the share function of a frame outside a batch.
-func keepProof(proof []byte) []byte { return proof }
-
-// EncodeBatches returns frames, in order, as batches of at most MaxNodeFrameBytes. A batch holds each proof once.
+// EncodeBatches returns frames, in order, as batches of at most MaxNodeFrameBytes. A batch holds each proof, and
+// each template of a status, once.
 func EncodeBatches[F Frame](frames []F) (batches [][]byte) {
 	var encoder batchEncoder
 	for _, frame := range frames {
 		sharedCount := len(encoder.wire.Shared)
-		encoded := frame.encodeWith(encoder.shareProof)
+		encoded := frame.encodeWith(&encoder)
 		if count := len(encoder.wire.Frames); count == MaxBatchFrames ||
 			count > 0 && encoder.size+len(encoded)+elementOverheadBytes > MaxNodeFrameBytes {
 			encoder.wire.Shared = encoder.wire.Shared[:sharedCount]
 			batches = append(batches, chain.MustMarshal(&encoder.wire))
 			encoder = batchEncoder{}
-			encoded = frame.encodeWith(encoder.shareProof)
+			encoded = frame.encodeWith(&encoder)
 		}
 		encoder.wire.Frames = append(encoder.wire.Frames, encoded)
 		encoder.size += len(encoded) + elementOverheadBytes
@@ -47,9 +46,9 @@ func EncodeBatches[F Frame](frames []F) (batches [][]byte) {
 type batchEncoder struct {
 	wire signerpb.Batch
 	size int
-	// Both maps give the encoded index of a proof. Keys mostly pass the same slice, which then needs no hash.
-	bySlice   map[sliceID][]byte
-	byContent map[string][]byte
+	// Both maps give an index in wire.Shared. Keys mostly pass a proof as the same slice, which then needs no hash.
+	bySlice   map[sliceID]int
+	byContent map[string]int
 }
 
 type sliceID struct {
@@ -57,23 +56,61 @@ type sliceID struct {
 	length int
 }
 
+// shareProof returns what a frame holds in place of proof.
 func (e *batchEncoder) shareProof(proof []byte) []byte {
-	if len(proof) == 0 {
-		return nil
-	}
-	if e.bySlice == nil {
-		e.bySlice, e.byContent = map[sliceID][]byte{}, map[string][]byte{}
+	if e == nil || len(proof) == 0 {
+		return proof
 	}
 	id := sliceID{&proof[0], len(proof)}
-	if e.bySlice[id] == nil {
-		if e.byContent[string(proof)] == nil {
-			e.byContent[string(proof)] = binary.AppendUvarint(nil, uint64(len(e.wire.Shared)))
-			e.wire.Shared = append(e.wire.Shared, proof)
-			e.size += len(proof) + elementOverheadBytes
-		}
-		e.bySlice[id] = e.byContent[string(proof)]
+	index, found := e.bySlice[id]
+	if !found {
+		index = e.addShared(proof)
+		e.bySlice[id] = index
 	}
-	return e.bySlice[id]
+	return binary.AppendUvarint(nil, uint64(index))
+}
+
+func (e *batchEncoder) addShared(content []byte) int {
+	if e.byContent == nil {
+		e.bySlice, e.byContent = map[sliceID]int{}, map[string]int{}
+	}
+	index, found := e.byContent[string(content)]
+	if !found {
+		index = len(e.wire.Shared)
+		e.wire.Shared, e.byContent[string(content)] = append(e.wire.Shared, content), index
+		e.size += len(content) + elementOverheadBytes
+	}
+	return index
+}
+
+// batchedControl is a ReplicaControl on the wire. In a batch, StatusPart replaces Status.
+type batchedControl struct {
+	ReplicaControl
+	StatusPart *StatusPart `json:"status_part,omitempty"`
+}
+
+func (e *batchEncoder) encodeReplicaControl(control *ReplicaControl) []byte {
+	if e == nil || control == nil || control.Status == nil {
+		return encodeControl(control)
+	}
+	template, part := splitStatus(control.Status)
+	part.Template = e.addShared(template)
+	batched := batchedControl{*control, &part}
+	batched.Status = nil
+	return EncodeJSON(&batched)
+}
+
+func (d *decoder) decodeReplicaControl(encoded []byte) *ReplicaControl {
+	control := decodeControl[batchedControl](d, encoded)
+	if control == nil {
+		return nil
+	}
+	if control.StatusPart != nil && d.batch != nil {
+		var err error
+		control.Status, err = d.statuses.joinStatus(d.batch.Shared, *control.StatusPart)
+		d.recordError(err)
+	}
+	return &control.ReplicaControl
 }
 
 // DecodeNodeBatch reverses EncodeBatches for one batch. The frames may alias encoded and each other.
@@ -94,10 +131,11 @@ func decodeBatch[F Frame](encoded []byte, decodeFrame func([]byte, decoder) (F, 
 	if count := len(wire.Frames); count > MaxBatchFrames {
 		return nil, fmt.Errorf("batch has %d frames, limit is %d", count, MaxBatchFrames)
 	}
+	var statuses statusJoiner
 	frames := make([]F, len(wire.Frames))
 	for index, frame := range wire.Frames {
 		var err error
-		if frames[index], err = decodeFrame(frame, decoder{batch: &wire}); err != nil {
+		if frames[index], err = decodeFrame(frame, decoder{batch: &wire, statuses: &statuses}); err != nil {
 			return nil, err
 		}
 	}
@@ -117,9 +155,9 @@ func (d *decoder) resolveProof(field []byte) []byte {
 	return d.batch.Shared[index]
 }
 
-func shareCertificates(certificates []Certificate, share func(proof []byte) []byte) (wire []*signerpb.Certificate) {
+func (e *batchEncoder) shareCertificates(certificates []Certificate) (wire []*signerpb.Certificate) {
 	for _, certificate := range certificates {
-		certificate.Encoded = share(certificate.Encoded)
+		certificate.Encoded = e.shareProof(certificate.Encoded)
 		wire = append(wire, ChainCertificate{Certificate: certificate}.ToProto())
 	}
 	return wire

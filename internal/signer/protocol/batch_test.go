@@ -50,6 +50,39 @@ func TestBatchHoldsEachProofOnce(t *testing.T) {
 	require.Equal(t, replies, decoded)
 }
 
+func TestStatusesOfAlikeKeysShareOneTemplate(t *testing.T) {
+	var statuses []*KeyStatus
+	var frames []*ReplicaFrame
+	for index := range byte(20) {
+		key := chain.PublicKey{1, index}
+		claim := &chain.Claim{Validator: key, Sequence: 1, Members: make([]chain.ClaimMember, MaxReplicas)}
+		signed := *claim
+		signed.Signatures = []chain.ClaimSignature{{Signer: key}}
+		statuses = append(statuses, &KeyStatus{
+			Key: Key{ChainID: "test", PublicKey: key}, Nonce: uint64(index), Power: int64(index), Height: int64(index / 19),
+			Claims: chain.ClaimEntry{Latest: claim}, Migration: Migration{Claim: &signed},
+			Fence: &Fence{Remedy: key.String()}, Nodes: []NodeProgress{{Name: key.String()}}, NodeReportsHalt: new(false),
+			FirstClaim: &FirstClaim{Signature: chain.Signature{index}},
+		})
+		frames = append(frames, &ReplicaFrame{Control: &ReplicaControl{Status: statuses[index], StatusVersion: 7}})
+	}
+	list := NewStatusList(statuses)
+	require.Len(t, list.Templates, 2)
+	joined, err := list.ListStatuses()
+	require.NoError(t, err)
+	require.Equal(t, statuses, joined)
+
+	batch := EncodeBatches(frames)[0]
+	require.Equal(t, 2, bytes.Count(batch, []byte(`"chain_id"`)))
+	decoded, err := DecodeReplicaBatch(batch)
+	require.NoError(t, err)
+	require.Equal(t, frames, decoded)
+
+	list.Parts[0].Template = 2
+	_, err = list.ListStatuses()
+	require.ErrorContains(t, err, "status has template 2, expected an index below 2")
+}
+
 func TestBatchesSplitAtTheirLimits(t *testing.T) {
 	var large []*NodeFrame
 	for key := range 3 {

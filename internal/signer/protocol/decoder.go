@@ -11,8 +11,9 @@ import (
 // decoder converts wire fields and keeps the first error.
 type decoder struct {
 	err error
-	// batch is the one that holds the frame, or nil.
-	batch *signerpb.Batch
+	// batch holds the frame. It and statuses are nil for a frame outside a batch.
+	batch    *signerpb.Batch
+	statuses *statusJoiner
 }
 
 func (d *decoder) recordError(err error) {

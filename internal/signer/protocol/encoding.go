@@ -38,25 +38,24 @@ const (
 )
 
 // Encode returns the frame's wire form.
-func (f *NodeFrame) Encode() []byte { return f.encodeWith(keepProof) }
+func (f *NodeFrame) Encode() []byte { return f.encodeWith(nil) }
 
-// encodeWith writes the result of share in place of each proof.
-func (f *NodeFrame) encodeWith(share func(proof []byte) []byte) []byte {
+func (f *NodeFrame) encodeWith(batch *batchEncoder) []byte {
 	wire := &signerpb.NodeFrame{
 		Version:      FrameVersion,
 		Key:          uint64(f.Key),
 		Control:      encodeControl(f.Control),
-		Certificates: shareCertificates(f.Certificates, share),
+		Certificates: batch.shareCertificates(f.Certificates),
 	}
 	for _, proof := range f.HeightProofs {
-		wire.HeightProofs = append(wire.HeightProofs, share(proof))
+		wire.HeightProofs = append(wire.HeightProofs, batch.shareProof(proof))
 	}
 	if f.Control != nil && f.Control.Challenge != nil {
-		wire.Challenge = share(f.Control.Challenge.Encoded)
+		wire.Challenge = batch.shareProof(f.Control.Challenge.Encoded)
 	}
 	if e := f.Evidence; e != nil {
 		wire.Evidence = &signerpb.Evidence{
-			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: share(e.Encoded),
+			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: batch.shareProof(e.Encoded),
 		}
 	}
 	for index := range f.Requests {
@@ -115,14 +114,14 @@ func decodeNodeFrame(encoded []byte, decoder decoder) (*NodeFrame, error) {
 }
 
 // Encode returns the frame's wire form.
-func (f *ReplicaFrame) Encode() []byte { return f.encodeWith(keepProof) }
+func (f *ReplicaFrame) Encode() []byte { return f.encodeWith(nil) }
 
-func (f *ReplicaFrame) encodeWith(share func(proof []byte) []byte) []byte {
+func (f *ReplicaFrame) encodeWith(batch *batchEncoder) []byte {
 	wire := &signerpb.ReplicaFrame{
 		Version:      FrameVersion,
 		Key:          uint64(f.Key),
-		Control:      encodeControl(f.Control),
-		Certificates: shareCertificates(f.Certificates, share),
+		Control:      batch.encodeReplicaControl(f.Control),
+		Certificates: batch.shareCertificates(f.Certificates),
 	}
 	if vote := f.Vote; vote != nil {
 		wire.Vote = &signerpb.VoteReply{
@@ -153,7 +152,7 @@ func decodeReplicaFrame(encoded []byte, decoder decoder) (*ReplicaFrame, error) 
 		Key: KeyID(
 			wire.Key,
 		),
-		Control:      decodeControl[ReplicaControl](&decoder, wire.Control),
+		Control:      decoder.decodeReplicaControl(wire.Control),
 		Certificates: decoder.decodeCertificates(wire.Certificates),
 	}
 	if vote := wire.Vote; vote != nil {

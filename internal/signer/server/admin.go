@@ -37,17 +37,38 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 			return fmt.Errorf("decode request: %w", err)
 		}
 		work.Go(func() {
-			var response control.Response
-			if err := s.handleRequest(ctx, connection.Remote, request, &response); err != nil {
-				response.Error = err.Error()
-			}
-			if response.Update != nil {
-				response.Update = new(response.Update.OmitSignedRegistry())
-			}
-			connection.Send(transport.KindAdmin, protocol.EncodeJSON(response))
+			connection.Send(transport.KindAdmin, protocol.EncodeJSON(s.answerRequest(ctx, connection, request)))
 		})
 		return nil
 	})
+}
+
+// answerRequest returns the response in the form that the connection carries.
+func (s *server) answerRequest(
+	ctx context.Context, connection *transport.Connection, request control.Request,
+) (response control.Response) {
+	isDelta := request.Update != nil && request.Update.IsDelta()
+	if isDelta {
+		whole, err := request.Update.ExpandDelta(s.home.GetRegistry())
+		// The digest would tell an observer whether it has guessed a password of the registry.
+		if err != nil || connection.Remote.Role == pki.RoleObserver {
+			return control.Response{Update: &home.Update{NeedsRegistry: true}}
+		}
+		request.Update = &whole
+	}
+	if err := s.handleRequest(ctx, connection.Remote, request, &response); err != nil {
+		response.Error = err.Error()
+	}
+	if response.Update != nil && isDelta {
+		response.Update = new(response.Update.NewDelta(request.Update.Registry))
+	}
+	if response.Update != nil {
+		response.Update = new(response.Update.OmitSignedRegistry())
+	}
+	if status := response.Status; status != nil && connection.IsCompact() {
+		response.KeyStatuses, status.Keys = protocol.NewStatusList(status.Keys), nil
+	}
+	return response
 }
 
 func (s *server) handleRequest(

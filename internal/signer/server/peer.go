@@ -123,6 +123,6 @@ func (s *server) handlePeerHello(connection *transport.Connection, index int, pa
 		s.replica.HandlePeerConnected(now, index)
 	})
 	// Sent after the link is registered, so that any later change reaches the peer as well.
-	connection.Send(transport.KindRegistry, s.encodeRegistry(connection))
+	connection.Send(transport.KindRegistry, s.encodeRegistry(connection, s.home.GetRegistry()))
 	return nil
 }

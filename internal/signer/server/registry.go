@@ -116,7 +116,7 @@ func (s *server) retryRegistryWrite() {
 func (s *server) mergeUpdate(update home.Update) error {
 	s.registryMutex.Lock()
 	defer s.registryMutex.Unlock()
-	previous := s.home.GetRegistry().Cluster
+	previous := s.home.GetRegistry()
 	stopTimer := s.registryWrite.start(time.Duration(len(update.Seeds)) * keyWriteTimeout)
 	changed, err := s.home.Merge(update)
 	stopTimer()
@@ -130,12 +130,12 @@ func (s *server) mergeUpdate(update home.Update) error {
 	s.closeInvalidConnections()
 	err = errors.Join(err, s.applyRegistry())
 	cluster := s.home.GetRegistry().Cluster
-	s.sendRegistryToPeers()
+	s.sendRegistryToPeers(previous)
 	encodedCluster := protocol.EncodeJSON(cluster)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for connection := range s.connections {
-		if connection.Remote.Role == pki.RoleNode && cluster.Revision != previous.Revision {
+		if connection.Remote.Role == pki.RoleNode && cluster.Revision != previous.Cluster.Revision {
 			connection.Send(transport.KindHello, encodedCluster)
 		}
 	}
@@ -143,29 +143,35 @@ func (s *server) mergeUpdate(update home.Update) error {
 }
 
 // sendRegistryToPeers needs no mutex for a peer that connects meanwhile, since that gets the registry with its hello.
-func (s *server) sendRegistryToPeers() {
+// The peers probably have previous.
+func (s *server) sendRegistryToPeers(previous *registry.Registry) {
 	for index := range protocol.MaxReplicas {
 		s.mutex.Lock()
 		links := slices.Clone(s.peers[index])
 		s.mutex.Unlock()
-		var encoded []byte
+		byVersion := map[int][]byte{}
 		for _, link := range links {
-			if encoded == nil {
-				encoded = s.encodeRegistry(link.connection)
+			version := link.connection.Version
+			if byVersion[version] == nil {
+				byVersion[version] = s.encodeRegistry(link.connection, previous)
 			}
-			link.connection.Send(transport.KindRegistry, encoded)
+			link.connection.Send(transport.KindRegistry, byVersion[version])
 		}
 	}
 }
 
-// encodeRegistry returns an update that holds no private key, and asks for the missing ones.
-func (s *server) encodeRegistry(peer *transport.Connection) []byte {
+// encodeRegistry returns an update that holds no private key, and asks for the missing ones. It may be a delta
+// from base, unless that is nil.
+func (s *server) encodeRegistry(peer *transport.Connection, base *registry.Registry) []byte {
 	update, err := s.home.NewUpdate(nil)
 	if err != nil {
 		s.Logger.Error("cannot relay the administrator's registry", "error", err)
 	}
 	if !update.Registry.MayHoldKeys(peer.Remote) {
 		update = s.home.SignUpdate(update)
+	}
+	if base != nil && peer.IsCompact() {
+		update = update.NewDelta(base)
 	}
 	return protocol.EncodeJSON(update.OmitSignedRegistry())
 }
@@ -212,6 +218,15 @@ func (s *server) handlePeerUpdate(ctx context.Context, connection *transport.Con
 	var update home.Update
 	if err := json.Unmarshal(payload, &update); err != nil {
 		return fmt.Errorf("decode registry update: %w", err)
+	}
+	if update.NeedsRegistry {
+		connection.Send(transport.KindRegistry, s.encodeRegistry(connection, nil))
+		return nil
+	}
+	update, err := update.ExpandDelta(s.home.GetRegistry())
+	if err != nil {
+		connection.Send(transport.KindRegistry, protocol.EncodeJSON(home.Update{NeedsRegistry: true}))
+		return nil
 	}
 	defer s.recordPeerRegistry(connection, update.Registry)
 	update = s.home.RestrictUpdate(update, connection.Remote)

@@ -7,12 +7,15 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// batchVersion is the first version of Signing with KindBatch.
-const batchVersion = 4
+// compactVersion is the first version of both services with batches, status templates and deltas of the registry.
+const compactVersion = 4
+
+// IsCompact reports whether the remote end reads batches, status templates and deltas of the registry.
+func (c *Connection) IsCompact() bool { return c.Version >= compactVersion }
 
 // SendMessages queues frames between a node and a replica: several as one batch, if the remote end reads batches.
 func SendMessages[F protocol.Frame](connection *Connection, frames ...F) {
-	if len(frames) > 1 && connection.Version >= batchVersion {
+	if len(frames) > 1 && connection.IsCompact() {
 		for _, batch := range protocol.EncodeBatches(frames) {
 			connection.Send(KindBatch, batch)
 		}

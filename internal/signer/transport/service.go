@@ -28,7 +28,7 @@ var (
 	// Signing carries the frames of nodes, and those between replicas.
 	Signing = Service{Name: "haltsafe-signer", MinVersion: 3, MaxVersion: 4}
 	// Administration carries one request of package control, and its response.
-	Administration = Service{Name: "haltsafe-admin", MinVersion: 3, MaxVersion: 3}
+	Administration = Service{Name: "haltsafe-admin", MinVersion: 3, MaxVersion: 4}
 )
 
 // listProtocolNames returns the ALPN names, most preferred first.

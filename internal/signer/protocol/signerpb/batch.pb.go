@@ -22,7 +22,8 @@ const (
 )
 
 // The NodeFrames or ReplicaFrames of several keys. In these frames, each encoded certificate, height proof, evidence
-// and challenge that is not empty is replaced by its index in shared, as a varint.
+// and challenge that is not empty is replaced by its index in shared, as a varint. shared also has the templates of
+// statuses.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Frames        [][]byte               `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`

@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// The statuses of a cluster's keys are mostly equal, and their JSON is most of what a node or an administrator decodes.
+// So a message with many statuses holds each template once: a status without the fields of StatusPart.
+
+// StatusPart has what distinguishes the status of one key from its template.
+type StatusPart struct {
+	// Template is an index in the message's list.
+	Template   int             `json:"template"`
+	PublicKey  chain.PublicKey `json:"key"`
+	Nonce      uint64          `json:"nonce,string"`
+	Power      int64           `json:"power,omitempty,string"`
+	FirstClaim *FirstClaim     `json:"first_claim,omitempty"`
+	Nodes      []NodeProgress  `json:"nodes,omitempty"`
+	// Fence may name the key.
+	Fence *Fence `json:"fence,omitempty"`
+	// Signatures are those of the claims of listClaims.
+	Signatures [3][]chain.ClaimSignature `json:"signatures,omitzero"`
+}
+
+func (s *KeyStatus) listClaims() [3]**chain.Claim {
+	return [3]**chain.Claim{&s.Claims.Latest, &s.Claims.Previous, &s.Migration.Claim}
+}
+
+// splitStatus returns the encoded template of status, and its part without an index.
+func splitStatus(status *KeyStatus) ([]byte, StatusPart) {
+	template := *status
+	part := StatusPart{
+		PublicKey: status.Key.PublicKey, Nonce: status.Nonce, Power: status.Power, FirstClaim: status.FirstClaim,
+		Nodes: status.Nodes, Fence: status.Fence,
+	}
+	template.Key.PublicKey, template.Nonce, template.Power = chain.PublicKey{}, 0, 0
+	template.FirstClaim, template.Nodes, template.Fence = nil, nil, nil
+	for index, field := range template.listClaims() {
+		if *field != nil && (*field).Validator == part.PublicKey {
+			claim := **field
+			part.Signatures[index], claim.Signatures, claim.Validator = claim.Signatures, nil, chain.PublicKey{}
+			*field = &claim
+		}
+	}
+	return EncodeJSON(&template), part
+}
+
+// statusJoiner decodes each template of one message once. The zero value is ready.
+type statusJoiner struct{ decoded map[int]*KeyStatus }
+
+// joinStatus reverses splitStatus. Statuses with one template share its slices and pointers, so none may be changed.
+func (j *statusJoiner) joinStatus(templates [][]byte, part StatusPart) (*KeyStatus, error) {
+	if part.Template < 0 || part.Template >= len(templates) {
+		return nil, fmt.Errorf("status has template %d, expected an index below %d", part.Template, len(templates))
+	}
+	if j.decoded == nil {
+		j.decoded = map[int]*KeyStatus{}
+	}
+	if j.decoded[part.Template] == nil {
+		template := &KeyStatus{}
+		if err := json.Unmarshal(templates[part.Template], template); err != nil {
+			return nil, fmt.Errorf("decode status template: %w", err)
+		}
+		j.decoded[part.Template] = template
+	}
+	status := *j.decoded[part.Template]
+	status.Key.PublicKey, status.Nonce, status.Power = part.PublicKey, part.Nonce, part.Power
+	status.FirstClaim, status.Nodes, status.Fence = part.FirstClaim, part.Nodes, part.Fence
+	for index, field := range status.listClaims() {
+		if *field != nil && (*field).Validator == (chain.PublicKey{}) {
+			claim := **field
+			claim.Validator, claim.Signatures = part.PublicKey, part.Signatures[index]
+			*field = &claim
+		}
+	}
+	return &status, nil
+}
+
+// StatusList is a list of statuses that holds each template once.
+type StatusList struct {
+	Templates [][]byte     `json:"templates"`
+	Parts     []StatusPart `json:"parts"`
+}
+
+// NewStatusList splits statuses.
+func NewStatusList(statuses []*KeyStatus) *StatusList {
+	list, indexes := &StatusList{}, map[string]int{}
+	for _, status := range statuses {
+		template, part := splitStatus(status)
+		var isListed bool
+		if part.Template, isListed = indexes[string(template)]; !isListed {
+			part.Template = len(list.Templates)
+			list.Templates, indexes[string(template)] = append(list.Templates, template), part.Template
+		}
+		list.Parts = append(list.Parts, part)
+	}
+	return list
+}
+
+// ListStatuses reverses NewStatusList. The caller must change none of their slices and pointers, which they share.
+func (l *StatusList) ListStatuses() (statuses []*KeyStatus, err error) {
+	var joiner statusJoiner
+	statuses = make([]*KeyStatus, len(l.Parts))
+	for index, part := range l.Parts {
+		if statuses[index], err = joiner.joinStatus(l.Templates, part); err != nil {
+			return nil, err
+		}
+	}
+	return statuses, nil
+}
