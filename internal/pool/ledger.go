@@ -26,8 +26,8 @@ const (
 	// largest size. Above half of that, the pool looks for those that it can evict.
 	memoryFactor    = 4
 	minMemoryBlocks = 8
-	// capacityPercent of the largest block is what the lanes admit, so that a backlog shrinks.
-	capacityPercent = 95
+	// capacityPercent of the largest block is what the lanes admit. Proposers fill 94%, so a backlog shrinks.
+	capacityPercent = 88
 
 	exceededLimitsDetail = "it exceeds the chain's new block limits"
 )
