@@ -45,7 +45,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
-	l.table.pauseIfBehind()
+	l.table.updatePause()
 	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh), l.table.measureLag())
 	l.owner.updateOwnership()
 	l.table.capacity.laneCount = max(len(l.table.listOpenLanes()), 1)
@@ -95,7 +95,7 @@ func (l *Lanes) HandleCommit(commit Commit) {
 		l.tickTimer.Reset(0)
 	}
 	l.table.capacity.applyCommit(commit, l.table.mesh.Now())
-	l.table.sites.countCommit()
+	l.table.sites.recordCommit(commit.Height)
 	l.table.rankLanes()
 	l.origin.auditStream()
 }

@@ -76,7 +76,7 @@ func (o *owner) updateOwnership() {
 			o.isClosing = true
 			o.scheduleFlush()
 		}
-	case o.isPaused() || o.sites.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
+	case o.isPaused || o.sites.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
 		o.occupiedAt = now // Such a node cannot tell which lanes are vacant.
 	case !o.hasLane() && float64(now-o.occupiedAt) >= float64(openingDelay)*math.Log2(expectedRank/targetLaneCount):
 		o.tip, o.isClosing = batch.Reference{Lane: batch.LaneID{Owner: self.ID, Epoch: o.mesh.Random.Uint64()}}, false

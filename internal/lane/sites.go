@@ -1,8 +1,11 @@
 package lane
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +20,8 @@ const forgetCommitCount = 3
 // long on a busy machine.
 const settlingTime = 4 * time.Second
 
-// siteState is what a node knows of other sites at first hand. It is the node's section of a status.
+// siteState is what a node knows of other sites at first hand. The node's section of a status is that byte, and
+// its committed height (8 bytes, big-endian).
 type siteState byte
 
 const (
@@ -33,6 +37,7 @@ const (
 type sitePeer struct {
 	state            siteState
 	addedAt, heardAt time.Duration
+	height           int64
 }
 
 // siteTracker decides whether a copy must be in another site. An isolated site and a halted chain with one site both
@@ -42,6 +47,7 @@ type siteTracker struct {
 	mesh *mesh.Mesh
 	// missingCommitCount is positive while a loss is remembered.
 	missingCommitCount int
+	height             int64
 	// peers is indexed by mesh.Peer.Index.
 	peers []sitePeer
 	// heardAt is the time of the last status from a peer that can hold a copy.
@@ -56,7 +62,26 @@ func newSiteTracker(node *mesh.Mesh) *siteTracker {
 
 func isRemoteValidator(peer *mesh.Peer) bool { return peer.IsInOtherSite() && peer.Power > 0 }
 
-func (s *siteTracker) countCommit() { s.missingCommitCount = max(s.missingCommitCount-1, 0) }
+func (s *siteTracker) recordCommit(height int64) {
+	s.height, s.missingCommitCount = height, max(s.missingCommitCount-1, 0)
+}
+
+// estimatePeerHeight returns the highest height that over half of the power of the node and its peers has reported.
+func (s *siteTracker) estimatePeerHeight() int64 {
+	getHeight := func(peer *mesh.Peer) int64 { return s.peers[peer.Index].height }
+	peers, totalPower := slices.Clone(s.mesh.GetPeers()), s.mesh.Self.Power
+	slices.SortFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(getHeight(b), getHeight(a)) })
+	for _, peer := range peers {
+		totalPower += peer.Power
+	}
+	var power int64
+	for _, peer := range peers {
+		if power += peer.Power; power > totalPower-power {
+			return getHeight(peer)
+		}
+	}
+	return 0
+}
 
 // hasOtherSite believes over a third of the peers. Peers without power count only if no peer has any.
 func (s *siteTracker) hasOtherSite() bool {
@@ -76,10 +101,10 @@ func (s *siteTracker) hasOtherSite() bool {
 // findReplicaRoundTrip returns that of the nearest usable peer that can hold a copy or pass one on, or mesh.Never.
 func (s *siteTracker) findReplicaRoundTrip() time.Duration {
 	roundTrip, hasOtherSite := mesh.Never, s.hasOtherSite()
-	isIndirect := !slices.ContainsFunc(s.mesh.GetPeers(), (*mesh.Peer).IsInOtherSite)
+	isIndirect := !slices.ContainsFunc(s.mesh.GetPeers(), (*mesh.Peer).IsProvenRemote)
 	for _, peer := range s.mesh.GetPeers() {
 		if peer.IsUsable() &&
-			(!hasOtherSite || peer.IsInOtherSite() || isIndirect && s.peers[peer.Index].state == siteConnected) {
+			(!hasOtherSite || peer.IsProvenRemote() || isIndirect && s.peers[peer.Index].state == siteConnected) {
 			roundTrip = min(roundTrip, peer.RoundTrip)
 		}
 	}
@@ -104,19 +129,21 @@ func (s *siteTracker) AppendStatus(buffer []byte, _ *mesh.Peer) []byte {
 	}
 	for _, peer := range s.mesh.GetPeers() {
 		if isRemoteValidator(peer) {
-			if state = siteIsolated; peer.IsUsable() {
-				return append(buffer, byte(siteConnected))
+			if state = siteIsolated; peer.IsUsable() && peer.IsProvenRemote() {
+				state = siteConnected
+				break
 			}
 		}
 	}
-	return append(buffer, byte(state))
+	return binary.BigEndian.AppendUint64(append(buffer, byte(state)), uint64(s.height))
 }
 
 func (s *siteTracker) HandleStatus(from *mesh.Peer, section []byte) error {
-	if len(section) != 1 || siteState(section[0]) > siteConnected {
-		return fmt.Errorf("lane status is %.8x, expected one byte of at most %d", section, siteConnected)
+	if len(section) != 9 || siteState(section[0]) > siteConnected || section[1] > math.MaxInt8 {
+		return fmt.Errorf("lane status is %.16x, expected a state of at most %d and a height", section, siteConnected)
 	}
 	s.peers[from.Index].state, s.peers[from.Index].heardAt = siteState(section[0]), s.mesh.Now()
+	s.peers[from.Index].height = int64(binary.BigEndian.Uint64(section[1:]))
 	if from.IsInOtherSite() || !s.hasOtherSite() {
 		s.heardAt = s.mesh.Now()
 	}

@@ -49,6 +49,10 @@ func TestIsolatedSiteAcceptsOnlyWhileChainCommits(t *testing.T) {
 	c.isolateSites()
 	restarted.Restart()
 	c.Connect(restarted.Node, c.Nodes[0], time.Millisecond)
+	// The handshake of a new connection within the site takes as long as a path to another site.
+	c.Connect(c.Nodes[0], c.Nodes[2], 10*time.Millisecond)
+	c.Run(2500 * time.Millisecond)
+	c.Connect(c.Nodes[0], c.Nodes[2], time.Millisecond)
 	for range 2 {
 		c.Run(dropTimeout)
 		requireUnaccepted(t, admitted...)

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,10 +30,9 @@ const (
 	forgeryPenalty = time.Hour
 	// maxHeightLag is the number of blocks by which the owner of an open lane can be behind.
 	maxHeightLag = 20
-	// A node that is over maxCatchUpLag blocks behind most owners follows no lane, so that its link is free for blocks.
-	// It looks again once it has nearly reached their height, or after pauseTimeout.
-	maxCatchUpLag = 5
-	pauseTimeout  = 15 * time.Second
+	// A node that is over maxCatchUpLag blocks behind its peers follows no lane until it is at most one behind, so that
+	// its link is free for blocks.
+	maxCatchUpLag = 3
 	// rateTolerance is the multiple of its share at which a lane is faulty. Nodes can disagree on the share.
 	rateTolerance = 4
 	// Two clocks drift apart by less than the elapsed time over driftDivisor.
@@ -74,9 +72,8 @@ type laneTable struct {
 	views        []*laneView
 	ignoredUntil map[batch.LaneID]time.Duration
 	bannedUntil  map[chain.Address]time.Duration
-	// A pause ends at resumeHeight or resumeAt.
-	resumeHeight int64
-	resumeAt     time.Duration
+	// isPaused is set while the node is behind.
+	isPaused bool
 }
 
 func (t *laneTable) findView(lane batch.LaneID) *laneView {
@@ -109,7 +106,7 @@ func (t *laneTable) listOpenLanes() (views []*laneView) {
 // considerLane follows another node's lane if it has room for it, or can drop an ended or worse one.
 func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 	lane := descriptor.Lane
-	if !t.capacity.hasCommit() || t.isPaused() || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
+	if !t.capacity.hasCommit() || t.isPaused || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
 		return nil
 	}
 	claimed := candidacy{node: lane.Owner, credential: descriptor.Credential}
@@ -130,7 +127,7 @@ func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 		displaced := competitors[len(competitors)-1]
 		if index := slices.IndexFunc(competitors, t.isEnded); index >= 0 {
 			displaced = competitors[index]
-		} else if displaced.ticket <= claimed.ticket {
+		} else if displaced.compareRank(claimed) <= 0 {
 			t.ignoreLane(lane, ignoreDuration)
 			return nil
 		}
@@ -150,9 +147,7 @@ func (t *laneTable) rankLanes() {
 	for _, view := range t.views {
 		_ = view.updateTicket(t.mesh, &t.capacity.commit) // After an error, the lane ranks last.
 	}
-	slices.SortStableFunc(t.views, func(a, b *laneView) int {
-		return cmp.Or(cmp.Compare(a.ticket, b.ticket), a.node.Compare(b.node))
-	})
+	slices.SortStableFunc(t.views, func(a, b *laneView) int { return a.compareRank(b.candidacy) })
 }
 
 func (t *laneTable) dropLane(lane batch.LaneID) {
@@ -189,26 +184,14 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 	}
 }
 
-func (t *laneTable) isPaused() bool {
-	return t.capacity.commit.Height < t.resumeHeight && t.mesh.Now() < t.resumeAt
-}
-
-// pauseIfBehind believes the height that two thirds of the other owners have reached.
-func (t *laneTable) pauseIfBehind() {
-	var heights []int64
-	for _, view := range t.views {
-		if view.node != t.mesh.Self.ID {
-			heights = append(heights, view.header.Height)
+func (t *laneTable) updatePause() {
+	blockCount := t.sites.estimatePeerHeight() - t.capacity.commit.Height
+	if t.isPaused = blockCount > maxCatchUpLag || t.isPaused && blockCount > 1; t.isPaused {
+		for _, view := range t.views {
+			t.transport.DropLane(view.Lane)
 		}
+		t.views = nil
 	}
-	if slices.Sort(heights); len(heights) == 0 || heights[len(heights)/3] <= t.capacity.commit.Height+maxCatchUpLag {
-		return
-	}
-	t.resumeHeight, t.resumeAt = heights[len(heights)/3]-1, t.mesh.Now()+pauseTimeout
-	for _, view := range t.views {
-		t.transport.DropLane(view.Lane)
-	}
-	t.views = nil
 }
 
 func (t *laneTable) expireLanes() {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -44,6 +45,10 @@ type candidacy struct {
 	// ticket is the lowest of the stakes, and belongs to validator. It is infinite without a stake.
 	ticket    float64
 	validator chain.Address
+}
+
+func (c *candidacy) compareRank(other candidacy) int {
+	return cmp.Or(cmp.Compare(c.ticket, other.ticket), c.node.Compare(other.node))
 }
 
 // updateTicket returns the error of an invalid credential, which proves no stake.

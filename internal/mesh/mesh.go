@@ -86,7 +86,7 @@ func (m *Mesh) SetTime(now time.Duration) {
 // AddPeer is the driver's event for a new connection. It replaces an earlier one with the same ID.
 func (m *Mesh) AddPeer(link Link) {
 	m.RemovePeer(link.ID)
-	peer := &Peer{Link: link, mesh: m, flushAt: Never, statusAt: m.now}
+	peer := &Peer{Link: link, mesh: m, flushAt: Never, statusAt: m.now, connectedAt: m.now}
 	peer.frameLimiter = rate.NewLimiter(MaxFramesPerSecond, MaxFrameBurst)
 	for slices.ContainsFunc(m.peers, func(other *Peer) bool { return other.Index == peer.Index }) {
 		peer.Index++

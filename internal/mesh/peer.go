@@ -20,6 +20,9 @@ const (
 	MaxFrameBurst      = 20_000
 	// maxSiteRoundTrip separates the peers in this node's site from the others.
 	maxSiteRoundTrip = 4 * time.Millisecond
+	// For settlingTime, RoundTrip can be the duration of a handshake, with up to maxHandshakeNoise of computation.
+	settlingTime      = 3 * time.Second
+	maxHandshakeNoise = 75 * time.Millisecond
 	// silenceMargin is how long a peer stays usable after its next status was due.
 	silenceMargin = 750 * time.Millisecond
 )
@@ -36,6 +39,7 @@ type Peer struct {
 	isClosed     bool
 	usableUntil  time.Duration
 	frameLimiter *rate.Limiter
+	connectedAt  time.Duration
 	// statusInterval is the one that the peer has announced, or zero before its first status.
 	statusInterval time.Duration
 
@@ -51,6 +55,17 @@ func (p *Peer) IsUsable() bool { return !p.isClosed && p.mesh.now < p.usableUnti
 
 // IsInOtherSite reports whether the round trip is too long for one data center.
 func (p *Peer) IsInOtherSite() bool { return p.RoundTrip > maxSiteRoundTrip }
+
+// GetProvenRoundTrip returns RoundTrip, or zero while the first samples of a new connection can explain its length.
+func (p *Peer) GetProvenRoundTrip() time.Duration {
+	if p.mesh.now < p.connectedAt+settlingTime && p.RoundTrip < maxHandshakeNoise {
+		return 0
+	}
+	return p.RoundTrip
+}
+
+// IsProvenRemote is IsInOtherSite for a caller that relies on a true result.
+func (p *Peer) IsProvenRemote() bool { return p.GetProvenRoundTrip() > maxSiteRoundTrip }
 
 // HasWindow reports whether a cursor may send another message, of any size. Otherwise it waits for ResumeSending.
 func (p *Peer) HasWindow() bool { return !p.isClosed && p.unacknowledgedBytes < WindowBytes }

@@ -116,6 +116,7 @@ func (t *Trees) verifyBatch(received *batch.Batch) error {
 // deliverBatch passes the next batch to the Listener, which may drop the lane, and then to the children.
 func (t *Trees) deliverBatch(followed *lane, next arrival) {
 	followed.upstream, followed.path, next.source.activeAt = next.source, next.path, t.mesh.Now()
+	t.progressedAt = t.mesh.Now()
 	t.Counters.BatchCount++
 	t.Counters.BatchBytes += int64(len(next.Encoded))
 	t.Counters.DepthSum += int64(next.path.hopCount)

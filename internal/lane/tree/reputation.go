@@ -51,8 +51,8 @@ func (e *edge) openClaim(now time.Duration) {
 }
 
 // disconnectWithholders frees the connections of peers that announce batches and deliver none, in any lane. It
-// takes one per withholdingTimeout, and only while the lane starves: a slow peer looks the same, and a known withholder
-// costs less than the unknown peer that replaces it.
+// takes one per withholdingTimeout, and only while no lane advances: a slow peer looks the same, the chain may need a
+// withholder's votes, and a known withholder costs less than the unknown peer that replaces it.
 func (t *Trees) disconnectWithholders() {
 	now := t.mesh.Now()
 	for _, followed := range t.lanes {
@@ -68,8 +68,8 @@ func (t *Trees) disconnectWithholders() {
 				other.claim = claim{}
 			}
 			if other.isClaimOpen &&
-				now-max(other.claimedAt, other.peer.deliveredAt, followed.advancedAt, t.disconnectedAt) > withholdingTimeout {
-				t.disconnectedAt = now
+				now-max(other.claimedAt, other.peer.deliveredAt, t.progressedAt) > withholdingTimeout {
+				t.progressedAt = now
 				t.mesh.Disconnect(other.peer.Peer, fmt.Errorf("lane %v: no batch after %d within %v, although announced",
 					followed.Lane, other.receivedTip, withholdingTimeout))
 			}

@@ -32,7 +32,7 @@ type path struct {
 
 func (p path) addHop(peer *mesh.Peer) path {
 	return path{
-		p.delay + peer.RoundTrip/2 + hopDelay, min(p.hopCount, math.MaxUint8-1) + 1, p.hasLeftSite || peer.IsInOtherSite(),
+		p.delay + peer.RoundTrip/2 + hopDelay, min(p.hopCount, math.MaxUint8-1) + 1, p.hasLeftSite || peer.IsProvenRemote(),
 	}
 }
 
@@ -106,7 +106,7 @@ func (t *Trees) handleReply(source *edge, hops roundTrips, message []byte) error
 	if err != nil {
 		return err
 	}
-	hops = roundTrips{hops.sum + source.peer.RoundTrip, max(hops.longest, source.peer.RoundTrip)}
+	hops = roundTrips{hops.sum + source.peer.RoundTrip, max(hops.longest, source.peer.GetProvenRoundTrip())}
 	if len(route) == 0 {
 		t.listener.HandleReply(source.lane.Lane, hops.hasLeftSite(), payload)
 	} else {

@@ -71,7 +71,7 @@ func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
 	sender := t.neighbors[from.Index]
 	sender.cost = decodeDuration(section)
 	// Only a node without a peer in another site, as behind its sentries, relies on what its peers know of one.
-	isIndirect := !slices.ContainsFunc(t.mesh.GetPeers(), (*mesh.Peer).IsInOtherSite)
+	isIndirect := !slices.ContainsFunc(t.mesh.GetPeers(), (*mesh.Peer).IsProvenRemote)
 	for offers := section[statusHeaderBytes:]; len(offers) > 0; {
 		tip, tipBytes := binary.Uvarint(offers[min(offerFixedBytes, len(offers)):])
 		if tipBytes <= 0 {
@@ -114,7 +114,7 @@ func (t *Trees) compareTips(source *edge, tipAge time.Duration, hasAdvanced bool
 
 // raiseReplicaTips takes a tip that holder has, and one that it knows to be in another site.
 func (t *Trees) raiseReplicaTips(followed *lane, holder *neighbor, tip, remoteTip uint64) {
-	if holder.IsInOtherSite() {
+	if holder.IsProvenRemote() {
 		remoteTip = tip
 	}
 	tip, remoteTip = min(tip, followed.getTip()), min(remoteTip, followed.getTip())

@@ -72,8 +72,8 @@ type Trees struct {
 	timeoutShare float64
 	// bypassAt is the earliest time of the next bypass.
 	bypassAt time.Duration
-	// disconnectedAt is the last time at which a withholder was disconnected.
-	disconnectedAt time.Duration
+	// progressedAt is the last time at which a new batch arrived, or a withholder was disconnected.
+	progressedAt time.Duration
 }
 
 // New registers the protocol with node.
