@@ -61,7 +61,7 @@ type peerState struct {
 // New registers the feeds with m.
 func New(m *mesh.Mesh) *Feeds {
 	f := &Feeds{mesh: m}
-	f.repairTimer, f.sourcesTimer = m.NewTimer(f.repairGaps), m.NewTimer(f.decayScores)
+	f.repairTimer, f.sourcesTimer = m.NewTimer(f.repairGaps), m.NewTimer(f.reviewSources)
 	m.Register(mesh.ProtocolFeeds, protocol{f})
 	return f
 }

@@ -3,6 +3,7 @@ package feed_test
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"testing"
 	"time"
 
@@ -196,5 +197,27 @@ func TestAnswersToOnePeerAreLimited(t *testing.T) {
 	}
 	if holder.requestCount != 11 {
 		t.Errorf("100 requests in 1 s got %d answers, expected 11", holder.requestCount)
+	}
+}
+
+func TestSubscribersLeaveOverloadedFeed(t *testing.T) {
+	c := newCluster(6, 40)
+	c.ConnectRandomly(8, getRoundTrip)
+	c.Run(time.Second)
+	busy := slices.MaxFunc(c.flooders, func(first, second *flooder) int {
+		return len(first.feeds.GetSubscribers()) - len(second.feeds.GetSubscribers())
+	})
+	for _, f := range c.flooders {
+		f.Mesh.Self.Load = 0.9
+	}
+	if c.Run(5 * time.Second); len(busy.feeds.GetSubscribers()) != feed.SlotCount {
+		t.Fatalf("%d subscribers remain while all nodes are busy, expected all", len(busy.feeds.GetSubscribers()))
+	}
+	for _, f := range c.flooders {
+		f.Mesh.Self.Load = 0.7
+	}
+	busy.Mesh.Self.Load = 1
+	if c.Run(5 * time.Second); len(busy.feeds.GetSubscribers()) > 0 {
+		t.Fatalf("an overloaded node has %d subscribers, expected 0", len(busy.feeds.GetSubscribers()))
 	}
 }

@@ -21,6 +21,9 @@ const (
 	replacementInterval = time.Second
 	// scoreHalfLife is the period after which all scores are halved.
 	scoreHalfLife = 2 * time.Second
+	// A feed whose load is above busyLoad is replaced by a peer whose load is lower by loadMargin.
+	busyLoad   = 0.85
+	loadMargin = 0.1
 )
 
 // slotOffer says whether a node would accept a subscription.
@@ -93,7 +96,7 @@ func (f *Feeds) fillSources() {
 		if len(f.sources) == SourceCount && silentIndex < 0 {
 			return
 		}
-		candidate := f.drawCandidate()
+		candidate := f.drawCandidate(1)
 		if candidate == nil {
 			return
 		}
@@ -104,12 +107,12 @@ func (f *Feeds) fillSources() {
 	}
 }
 
-// drawCandidate returns nil if no peer can become a feed.
-func (f *Feeds) drawCandidate() (selected *mesh.Peer) {
+// drawCandidate returns nil if no peer with at most maxLoad can become a feed.
+func (f *Feeds) drawCandidate(maxLoad float64) (selected *mesh.Peer) {
 	isDistant := func(peer *mesh.Peer) bool { return peer.IsUsable() && peer.RoundTrip > nearRoundTrip }
 	prefersDistant, bestScore := !slices.ContainsFunc(f.sources, isDistant), -1.0
 	for _, peer := range f.mesh.GetPeers() {
-		if !f.isCandidate(peer, offerRegular) {
+		if !f.isCandidate(peer, offerRegular) || peer.Load > maxLoad {
 			continue
 		}
 		score := f.mesh.Random.Float64()
@@ -135,11 +138,33 @@ func (f *Feeds) replaceSource(peer *mesh.Peer) {
 		return
 	}
 	if f.replacedAt = f.mesh.Now(); len(f.sources) == SourceCount {
-		f.removeSource(slices.MinFunc(f.sources, func(a, b *mesh.Peer) int {
-			return cmp.Compare(f.peers[a.Index].score, f.peers[b.Index].score)
-		}))
+		f.removeSource(slices.MinFunc(f.sources, f.compareScores))
 	}
 	f.addSource(peer)
+}
+
+func (f *Feeds) compareScores(first, second *mesh.Peer) int {
+	return cmp.Compare(f.peers[first.Index].score, f.peers[second.Index].score)
+}
+
+func (f *Feeds) isMostUseful(source *mesh.Peer) bool {
+	return !slices.ContainsFunc(f.sources, func(other *mesh.Peer) bool {
+		return other != source && f.compareScores(other, source) >= 0
+	})
+}
+
+// replaceBusySource relieves one overloaded feed. The most useful feed stays, since any peer can claim to be idle.
+func (f *Feeds) replaceBusySource() {
+	for _, source := range f.sources {
+		if source.Load <= busyLoad || f.isMostUseful(source) {
+			continue
+		}
+		if candidate := f.drawCandidate(source.Load - loadMargin); candidate != nil {
+			f.removeSource(source)
+			f.addSource(candidate)
+			return
+		}
+	}
 }
 
 func (f *Feeds) addSource(peer *mesh.Peer) {
@@ -163,7 +188,8 @@ func (f *Feeds) removeSource(peer *mesh.Peer) {
 	}
 }
 
-func (f *Feeds) decayScores() {
+func (f *Feeds) reviewSources() {
+	f.replaceBusySource()
 	for _, peer := range f.mesh.GetPeers() {
 		f.peers[peer.Index].score /= 2
 	}
