@@ -99,9 +99,9 @@ func (a *assembly) listMissingParts() (missing chain.Bitmap) {
 	return missing
 }
 
-// resolveSegments writes the segments whose sources have arrived, hashes the parts that they complete, and reports
-// whether there was one. getCommit returns the commit of the previous height, or nil.
-func (a *assembly) resolveSegments(batches *batchStore, getCommit func() *chain.VoteGroup) bool {
+// resolveSegments writes the segments whose sources have arrived, hashes the parts that they complete, and returns
+// their size. getCommit returns the commit of the previous height, or nil.
+func (a *assembly) resolveSegments(batches *batchStore, getCommit func() *chain.VoteGroup) int {
 	count, writtenBytes := len(a.unresolved), 0
 	remaining := a.unresolved[:0]
 	for _, missing := range a.unresolved {
@@ -113,8 +113,8 @@ func (a *assembly) resolveSegments(batches *batchStore, getCommit func() *chain.
 	}
 	a.unresolved = remaining
 	virtual.Charge(virtual.TableLookup, count)
-	if len(a.unresolved) == count {
-		return false
+	if writtenBytes == 0 {
+		return 0
 	}
 	virtual.Charge(virtual.CopiedKilobyte, writtenBytes>>10)
 	var incomplete chain.Bitmap
@@ -128,7 +128,7 @@ func (a *assembly) resolveSegments(batches *batchStore, getCommit func() *chain.
 			a.recordHash(index, parts.HashPart(parts.GetPart(a.buffer, index)))
 		}
 	}
-	return true
+	return writtenBytes
 }
 
 // writeSegment reports whether it has written target. It makes a run that does not fit its batch an omitted segment.

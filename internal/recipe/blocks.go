@@ -65,7 +65,9 @@ type trackedBlock struct {
 	isRequired, isDelivered, isSearchedInStore bool
 	// hasMalformedRecipe is set until the Node knows of it.
 	hasMalformedRecipe bool
-	reportableAt       time.Duration
+	// hasNewRecipe is set until the first attempt to resolve it.
+	hasNewRecipe bool
+	reportableAt time.Duration
 }
 
 // New registers the protocol with feeds.
@@ -170,6 +172,7 @@ func (b *Blocks) startAssembly(stored *storedProposal) {
 	segments, blockBytes, err := decodeRecipe(stored.recipe)
 	if block.hasMalformedRecipe = err != nil; err == nil {
 		block.setRecipe(segments, blockBytes)
+		block.hasNewRecipe = true
 		if !block.hasSegment(segmentOmitted) {
 			block.scheduleFetch(b.mesh.Now(), fetchDelay)
 		}
@@ -204,8 +207,13 @@ func (b *Blocks) advanceBlock(block *trackedBlock) {
 }
 
 func (b *Blocks) assembleBlock(block *trackedBlock) {
-	if block.resolveSegments(&b.batches, func() *chain.VoteGroup { return b.node.GetCommit(block.Height - 1) }) {
-		block.postponeFetch(b.mesh.Now())
+	getCommit := func() *chain.VoteGroup { return b.node.GetCommit(block.Height - 1) }
+	if writtenBytes := block.resolveSegments(&b.batches, getCommit); writtenBytes > 0 {
+		if !block.hasNewRecipe {
+			block.postponeFetch(b.mesh.Now(), writtenBytes)
+		} else if b.mesh.Self.Load > saturatedLoad {
+			block.postponeFetch(b.mesh.Now(), len(block.buffer)-writtenBytes)
+		}
 		if block.manifest == nil && block.isFilled() {
 			b.checkAssembly(block)
 		}
@@ -213,7 +221,7 @@ func (b *Blocks) assembleBlock(block *trackedBlock) {
 			b.recordProgress(block)
 		}
 	}
-	if block.isVerified() {
+	if block.hasNewRecipe = false; block.isVerified() {
 		b.finishBlock(block)
 	} else if block.hasSegment(segmentSignatures) && block.stage == stageWaiting {
 		b.advanceTimer.FireWithin(commitPollInterval)

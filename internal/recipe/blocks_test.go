@@ -375,3 +375,32 @@ func TestRequestEachPartOnceBehindLongQueue(t *testing.T) {
 	c.waitForBlock(0, proposal, fetcher)
 	require.LessOrEqual(t, c.partCount, countParts(proposal)+firstRequestSize)
 }
+
+func TestFetchBesideLateBatchesOnlyIfTheyTrickle(t *testing.T) {
+	for name, test := range map[string]struct {
+		lateCount      int
+		load           float64
+		pause, spacing time.Duration
+		expectsFetch   bool
+	}{
+		"lagging lanes":  {lateCount: 3000, spacing: 20 * time.Millisecond},
+		"saturated node": {lateCount: 3000, load: 1, pause: 400 * time.Millisecond, spacing: 10 * time.Millisecond},
+		"restarted node": {lateCount: 3000, pause: 400 * time.Millisecond, expectsFetch: true},
+		"trickling lane": {lateCount: 500, spacing: 120 * time.Millisecond, expectsFetch: true},
+	} {
+		c := newCluster(t, 14, 2, 1)
+		transactions, late := c.newTransactions(4000), c.nodes[1]
+		late.Mesh.Self.Load = test.load
+		deliverBatches(transactions, c.nodes[0])
+		deliverBatches(transactions[test.lateCount:], late)
+		proposal := c.newProposal(chain.RulesV4, transactions)
+		c.publishProposal(proposal)
+		c.Run(test.pause)
+		for chunk := range slices.Chunk(transactions[:test.lateCount], 50) {
+			c.Run(test.spacing)
+			deliverBatches(chunk, late)
+		}
+		c.waitForBlock(roundTrip, proposal, late)
+		require.Equal(t, test.expectsFetch, c.partCount > 0, name)
+	}
+}

@@ -13,9 +13,14 @@ import (
 )
 
 const (
-	// A fetch starts once no missing batch has arrived for fetchDelay, and at the latest after maxFetchDelay.
+	// A fetch starts after fetchDelay. Late batches postpone it, by their share of the block times maxLaneLag, to at most
+	// maxFetchDelay after the last one. So a node whose lanes lag downloads nothing twice, and a lane that trickles
+	// gains little time.
 	fetchDelay    = 150 * time.Millisecond
-	maxFetchDelay = 300 * time.Millisecond
+	maxFetchDelay = 600 * time.Millisecond
+	maxLaneLag    = 4 * time.Second
+	// A node above saturatedLoad may still be receiving earlier batches, so it counts what is missing as late.
+	saturatedLoad = 0.95
 	// It asks firstSourceCount peers, and all others if these lack a part after searchDelay.
 	firstSourceCount = 3
 	searchDelay      = 100 * time.Millisecond
@@ -45,8 +50,8 @@ const (
 // fetch is the search for a block's missing parts. A request subscribes to the peer's offers, so each part spreads as
 // soon as a node has verified it.
 type fetch struct {
-	stage                  fetchStage
-	fetchAt, latestFetchAt time.Duration
+	stage   fetchStage
+	fetchAt time.Duration
 	// receivedAt is the time of the last part, or of the start.
 	receivedAt time.Duration
 	// queueDelay is the least time by which an answer has exceeded its round trip, or zero before the first answer.
@@ -71,15 +76,12 @@ type source struct {
 }
 
 func (f *fetch) scheduleFetch(now, delay time.Duration) {
-	f.stage, f.sources, f.fetchAt, f.latestFetchAt = stageWaiting, nil, now+delay, now
-	if delay > 0 {
-		f.latestFetchAt = now + maxFetchDelay
-	}
+	f.stage, f.sources, f.fetchAt = stageWaiting, nil, now+delay
 }
 
-func (f *fetch) postponeFetch(now time.Duration) {
-	if f.stage == stageWaiting {
-		f.fetchAt = min(now+fetchDelay, f.latestFetchAt)
+func (t *trackedBlock) postponeFetch(now time.Duration, lateBytes int) {
+	if t.stage == stageWaiting && t.fetchAt > now {
+		t.fetchAt = min(t.fetchAt+maxLaneLag*time.Duration(lateBytes)/time.Duration(len(t.buffer)), now+maxFetchDelay)
 	}
 }
 
