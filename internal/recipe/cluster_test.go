@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -102,11 +103,11 @@ func (c *cluster) addNode(options meshtest.NodeOptions) *testNode {
 }
 
 func (c *cluster) newBytes(size int) []byte {
-	data := make([]byte, size)
-	for index := range data {
-		data[index] = byte(c.Random.Uint32())
+	data := make([]byte, 0, size+8)
+	for len(data) < size {
+		data = binary.BigEndian.AppendUint64(data, c.Random.Uint64())
 	}
-	return data
+	return data[:size]
 }
 
 func (c *cluster) newTransactions(count int) (transactions [][]byte) {
