@@ -70,16 +70,38 @@ Two faults showed only in the seeded tests, which have no TCP:
 
 An owner that evicted all children but one could leave its whole tree behind a slow node, so it now keeps two.
 
+## With compression
+
+One run per row, at 260 nodes and 10,000 tx/s, with the [limits from measured time](lanes.md#limits-from-measured-time). Times are the p99 in the last window.
+
+| 1% loss | Delivered tx/s | To a quorum; to all nodes, s | Every node caught up |
+|---|---|---|---|
+| Before | 8,021 | 3.9; 9.7 | No |
+| **Compression and those limits,** two runs | 9,834; 9,954 | 1.6; 7.7 and 1.1; 3.0 | No; yes |
+| Also 36 lanes, sealed every 300 ms (not kept) | 8,309 | 2.9; 4.8 | No |
+| Also a cost for lanes above 80 KB/s, and timeouts that follow a lane's lag (not kept) | 10,075 | 3.1; 7.1 | No |
+
+Near lanes carry 110 to 140 KB/s, and those of the distant region under 20. The wrong guess was that equal lanes would fit a lossy connection:
+the submissions then cross those connections too.
+
+| 121 small nodes withhold | Delivered tx/s in three windows | p99 to a quorum, s | Accepted transactions that some node lacks |
+|---|---|---|---|
+| Before | 5,223; 8,625; 7,637 | 6.0; 5.0; 4.5 | 73,000 |
+| Compression and those limits | 7,916; 10,079; 9,075 | 4.3; 6.0; 4.2 | 60,000 |
+| **Also suspect children are evicted first, and an overloaded node serves 0.75 copies** | 7,906; 9,478; 9,014 | 4.5; 3.6; 2.8 | 23,000 |
+| The same at 3,000 tx/s | 2,980; 2,954; 3,038 | 3.1; 0.6; 0.6 | 25 |
+
+Two later changes were not run at this size. Lanes probe different unproven peers at one time, which takes a seeded test from 1.5 to 1.1 s. And a withholder
+is disconnected only while no lane advances. Disconnections had raised the timeouts from 0.06 to 0.75 per node and second, since unknown peers replaced known
+ones. They also hit honest nodes on thin links, and removed withholders whose votes a bare quorum needed.
+
+Proposals fetch missing data as parts of the block, so the fetch of single batches was deleted.
+
 ## Open
 
-- **At 1% loss and 10,000 tx/s, the distant region falls further and further behind.** A lane's rate equals what one connection carries, so more lanes
-  are the next option. At 7,000 tx/s, a quorum has a p99 of 0.6 to 1.0 s. The last node had 1.6 to 3.1 s in one run. In another it had 6 to 7 s,
-  and one node did not catch up. The cause is unknown; some nodes have only two peers in their region.
-- A region that is cut off for 10 s misses the batches that have expired by then. Its own transactions reach a quorum about 10 s after the cut ends.
-- With half of the stake at 30 Mbit/s and 10,000 tx/s, the latency is 0.8 s (first version). The transport does not detect that rate under steady
-  writes, so the pacing and the limit on children do not apply there.
-- With the smallest 27% withholding for 10 s at 10,000 tx/s, the remaining nodes saturate. Delivery fell to 7,000 and 8,800 tx/s, the latency rose
-  to 9.2 s, and six nodes lacked transactions at the end. A node that falls behind the retention of 10 s must get them from blocks.
+- **At 1% loss and 10,000 tx/s, the distant region is 3 to 8 s behind.** A busy lane exceeds what one connection carries.
+- With 121 nodes withholding, about 1,500 of 10,000 tx/s are refused, and the last node is 6 to 12 s behind. At 3,000 tx/s it is 4 to 9 s.
+- A region that is cut off for 10 s misses the batches that have expired by then.
 - With the smallest 27% dark at 3,000 tx/s, the latency is 2.2 to 2.4 s around the onset, and then 0.7 to 1.0 s (first version).
 - Parents keep changing in a steady state, which costs about 3% in duplicates.
 - A joiner's parent chooses its first batch, and nothing limits the rate of a peer's subscriptions or announcements except the transport.

@@ -54,20 +54,36 @@ also has other owners and newer trees, and predates the last correction of the r
 | One hot origin, at 10,000: worst window after the first; none refused | Not run | 0.65; 0.85 |
 | Mixed sizes, at 3,000: worst window; none refused | Not run | 1.66; 2.32 |
 
-The suspect is the larger saved credit, whose bursts exceed what distant connections carry. Measure `maxSavedTime` at 300 and 500 ms next.
+## Limits from measured time
+
+On links of 10 Mbit/s, 3,000 tx/s collapsed to 124 delivered, with over half of the bytes duplicates: no core was busy, so nothing lowered the rate.
+A batch now carries its owner's clock, and the median lane's delay above its minimum counts as load. The saved credit is 300 ms, and the limit starts
+at 2.5 MiB/s whatever is configured. These were measured together with compression and the [uplink estimate](mesh-topology.md), at 260 nodes, in one run each.
+
+| Run | Before | After |
+|---|---|---|
+| 10 Mbit/s, 3,000 tx/s, last window | 124 tx/s; nearly all unanswered | 3,023 tx/s; p99 of acceptance 0.66 s. The first 10 s have 5 to 6 s, and 2,400 tx/s are refused over two windows |
+| 30 Mbit/s, 10,000 tx/s, last window | Not run | 10,099 tx/s; 0.70 s; none refused |
+| 25,000 tx/s offered, onset; capacity of 2.5 MiB before, 4 after | 4.95 s | 3.55 s |
+| The same, last window | 11,854 tx/s; 1.94 s | 13,697 tx/s; 1.75 s |
+
+In a seeded test with half the needed uplink and no load reports, the backlog is not drained after 20 s without the lag. With it the rate oscillates
+around half of the link's. Refusing at an origin's own lag of 600 ms lowered the p99 of acceptance from 11 to 8 s there.
+
+A client that waits for each answer paid both periods. While the lanes are nearly idle it now takes under 10 ms per transaction in the seeded test.
 
 ## Failed or rejected
 
 - Tickets by node ID, in the first version, let one validator own every lane.
 - Setting the rate limit from the observed rate alone admitted 5,055 tx/s where 4,000 saturate: bursts kept it from falling.
+- A cubic return to the rate that last caused lag changed nothing (12.5 s against 12.1), since that rate was overestimated.
+- A seed alone does not protect the draw: it is public for a whole term, and keys can be rotated. So keys that are newer than the seed rank last.
 - Queues by price, and eviction, were not built. A cheap entry may have been accepted, and its successors wait for it whatever they pay.
 
 ## Open problems
 
 - Acceptance misses 0.6 s after a step of the load and with mixed sizes. CPU exceeds its budgets; about half of it is packets.
-- A site that stays isolated accepts again once its connections to other sites have ended, without a copy in another site.
-- Acknowledgements are unsigned, so one faulty hop can fake the remote copy. The origin still has the entry on disk, and resends it.
-- A node with stake can fill the staked queue, and receivers do not punish an owner that seals forged transactions.
-- Tickets have no seed from the chain, so a new validator can search for a key that wins a few terms.
-- The rate limit reads only the peers' load. It has not run against real execution, or a too high capacity at 260 nodes.
+- In overload, acceptance takes 3.6 s at the onset and 1.8 s afterwards. Origins admit everything until two thirds of the lanes have announced a price.
+- A faulty hop cannot fake an acknowledgement, but it can misstate the owner's site, and a faulty peer its tip.
+- A node with stake can fill the staked queue.
 - Receivers enforce a lane's rate, but not its block credit, so a faulty owner can go on sealing in a halt.

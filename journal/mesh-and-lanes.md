@@ -98,13 +98,48 @@ of a real process has not been compared with that of 0.3.0.
 - The first trees disconnected correct peers as withholders: 4 times after a site's power loss, and 75 times after a region's isolation. Their seeded tests had passed. Neither fault causes a disconnection now.
 - The measurement first kept a copy of each batch per node, 5.9 of its 7.1 GB. Virtual nodes now share equal batches.
 
+## Compression
+
+Packets were within a fifth of the roofline, so only fewer bytes help. Batches of 17 KB with transfers of `peak.json`'s skew and random memos, on a busy host:
+
+| Codec | Size | Encode; decode, µs per KB |
+|---|---|---|
+| **S2** | 83.8% | 1.4; 0.5 |
+| S2, better | 83.2% | 6.6; 0.6 |
+| Zstandard | 80.3% | 29; 1.0 |
+
+The load generator padded with zeros, which would have made the gain false, so its memos are now random. Dropping the signature's hint would save 4.6 µs of
+packets and cost 20 (calculated). Statuses and duplicates are about a point each, and were left alone.
+
+| One run each, with the changes of [lanes](lanes.md#limits-from-measured-time) | Median core before; after, % | p99 of acceptance before; after, s |
+|---|---|---|
+| First 5 s at 3,000 tx/s | 21.5; 20.2 | 0.50; **0.68** |
+| 3,000 tx/s | 22.2; 21.3 | 0.55; 0.47 |
+| 10,000 tx/s, two windows | 66.8 and 66.3; 63.0 and 61.1 | 0.58 and 0.57; 0.56 and 0.53 |
+
+## An isolated site
+
+It accepted again once its distant connections had timed out. Requiring commits would have stopped a halted chain with one site, so a node remembers
+the loss until three commits. Three more causes showed only afterwards:
+
+- **A new local connection looked distant,** since its first round trip is the duration of a handshake. The seeded tests passed, while at 260 nodes the
+  region still admitted 70% of its load, and its streams then waited up to 26 s. Such a connection now proves nothing for 3 s.
+- **A distant tip could pass a batch that its holder had skipped.** An echo now proves a copy for only 2 s.
+- **The opposite error:** on a busy host, a peer that died after a second was remembered as another site. That is the suspected cause of one failed test. Only connections of 4 s are remembered.
+
+With 90 nodes at 600 tx/s and Asia isolated for 10 s, the first of these alone (one run each): all 90 nodes lacked accepted transactions without it, and only the
+region's 23 with it. The p99 to a quorum in the two windows after the return was 4.8 and 1.3 s without, and 3.6 and 0.3 with. It was not run again at 260 nodes.
+
+## A cut link
+
+A submission took a direct connection to the owner until the statuses showed the cut, for up to 2 s. It now follows only the link that delivered the last batch.
+A seeded test reroutes within 0.6 s. This was not measured at 260 nodes, where the p99 of acceptance at a cut was 1.28 s before.
+
 ## Open faults
 
-- **An isolated site accepts again.** Once its connections to other sites have timed out, a node takes the network for one site, and counts a local copy. With Asia isolated for 10 s, only 23 tx/s were refused in the last 5 s. That fallback must require that the chain still commits.
-- **A region returns slowly.** In the 5 s after that cut ended, the p99 to a quorum was 9.5 s, and then 4.9 s (3,000 tx/s, one run). Its 45 nodes never got about 24,000 transactions each, because peers retain 10 s of batches. Blocks must bring those.
-- **A cut link is used for about 2 s,** a status interval plus the margin. Each submission over it waits for its timeout.
-- **The uplink estimate stays at its initial 92 Mbit/s** under steady writes. It should come from the acknowledged bytes.
-- **Packets are received by node ID.** One that is read at the instant when its connection is replaced can be taken for the new connection's, and have a correct peer refused for a minute. This is from reading the code.
+- **A region needs about 4 s to return,** and blocks must bring it the batches that have expired.
+- **A site whose nodes all restart in isolation** takes itself for the only one.
+- **Nodes whose links barely carry the load stay behind.** `congested-bare-quorum.json` fails: four nodes at 4 Mbit/s do not catch up within 30 s of a halt. The cause is unknown.
 
 ## Left to build
 

@@ -29,7 +29,7 @@ peer every ten minutes, and dials a seed at an interval of a second per known ad
 A [credential](../internal/p2p/p2ppb/p2p.proto) is a list of grants. A grant is today's endorsement (192 bytes), then 96 bytes for each
 further key that has signed the same signer credential, and for a sentry the node's appointment (96 bytes). No key signs anything new.
 60 keys take 5.9 KB and 61 signature checks, where 60 endorsements take 11.5 KB and 120. The limit of 12 KiB keeps a hello in one frame,
-so a node with thousands of keys proves its 126 heaviest. That is a lower bound, and it decides only rank. An address that is passed on
+so a node with thousands of keys proves its 126 heaviest. That is a lower bound, and it decides only rank: a node owns one lane at most, and its own power counts every key. Proving 2,000 would cost each peer 192 KB and about 75 ms at each connection and change (calculated), and was not built. An address that is passed on
 proves one key.
 
 ## Measurements
@@ -81,11 +81,16 @@ Each rule alone, in the seeded tests of the selector (two seeds):
 5. **The transport has little to save.** On loopback and a busy host, `BenchmarkSingleMessage` takes 14, 20 and 65 µs of CPU for both ends of a
    message of 200 bytes, 4 KiB and 32 KiB. System calls are 41% of that, AES 19% and allocation with collection 13%. We changed nothing: only fewer writes help.
 
+## The uplink under a steady load
+
+A report of about 30 bytes joins a write every 400 ms. It returns the one-way delay and the rate at which the peer has received, so it counts no byte that waits
+in a socket, and costs no packet. While three quarters of the links show a queue of 40 ms, the estimate is 95% of their sum. At 100%, a standing queue
+was slowly taken for clock drift. [Lanes](lanes.md#limits-from-measured-time) has the results; the estimate's gain was not measured alone.
+
 ## Open
 
-- `GetUplinkRate`, as above.
 - A silent peer keeps its slot for about 6 s. The protocols stop using it sooner.
-- Any node can appoint any other as its sentry. Without stake it takes an ordinary slot, but still has `IsGuarded`. An appointment never expires.
+- Eight validators can still make a node without keys their sentry, unless heavier ones do. An appointment never expires.
 - Groups that have formed apart, and know only each other's seeds, are joined through those seeds at first. They mix by one link per node in ten minutes.
 - Dialable nodes have 22 inbound slots for a demand of 12 per node, so over about 45% of undialable validators get fewer peers.
 
