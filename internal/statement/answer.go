@@ -120,11 +120,6 @@ func (p *Protocol) publishStatements(roots []chain.Hash, statements []core.State
 		return
 	}
 	for _, to := range p.mesh.GetPeers() {
-		// The other peers only add paths, so the statement can wait for a packet to them.
-		delay := maxWaveDelay
-		if slices.Contains(p.feeds.GetSubscribers(), to) {
-			delay = 0
-		}
-		p.sendStatements(to, kindOwnStatement, delay, []*signedStatement{own})
+		p.sendStatements(to, kindOwnStatement, []*signedStatement{own})
 	}
 }

@@ -7,11 +7,17 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
-// beaconInterval is the least time between two beacons of one node.
-const beaconInterval = 50 * time.Millisecond
+const (
+	// beaconInterval is the least time between two beacons of one node.
+	beaconInterval = 50 * time.Millisecond
+	// In demand, each beacon goes to the beaconFanout peers that have waited longest for one, if for minBeaconWait.
+	beaconFanout  = 2
+	minBeaconWait = 200 * time.Millisecond
+)
 
 // beacon is the root of a hash tree over a new nonce and the latest beacon of each peer. So it depends on an earlier
 // nonce of every connected node, and whatever signs it was signed after all of those were drawn.
@@ -46,6 +52,22 @@ func (p *Protocol) renewBeacon() *beacon {
 	added.root = levels[len(levels)-1][0]
 	p.beacons = append(p.beacons, added)
 	return added
+}
+
+// sendBeacons spreads this node's nonces faster than its statuses would.
+func (p *Protocol) sendBeacons() {
+	getSentAt := func(peer *mesh.Peer) time.Duration { return p.peers[peer.Index].beaconSentAt }
+	for range beaconFanout {
+		var oldest *mesh.Peer
+		for _, peer := range p.mesh.GetPeers() {
+			if peer.IsUsable() && (oldest == nil || getSentAt(peer) < getSentAt(oldest)) {
+				oldest = peer
+			}
+		}
+		if oldest != nil && p.mesh.Now()-getSentAt(oldest) >= minBeaconWait {
+			p.mesh.SendUrgent(oldest, mesh.ProtocolStatements, 0, p.appendStatusHeader([]byte{kindBeacon}, oldest))
+		}
+	}
 }
 
 func (p *Protocol) findBeacon(root chain.Hash) *beacon {

@@ -172,7 +172,7 @@ func (t topic) SendMissing(to *mesh.Peer, inventory []byte) error {
 		missing := slices.DeleteFunc(slices.Clone(t.waves[index].statements), func(statement *signedStatement) bool {
 			return other.filter.Has(t.waves[index].computeFilterIndex(statement.signer.Node, other.filter))
 		})
-		t.sendStatements(to, KindForwardedStatements, 0, missing)
+		t.sendStatements(to, KindForwardedStatements, missing)
 	}
 	return err
 }

@@ -25,7 +25,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
-// A message is its kind (1 byte) and a list of items. An item is the alias of its signer, the size of its body
+// A message is its kind (1 byte) and mostly a list of items. An item is the alias of its signer, the size of its body
 // (2 bytes, big-endian), the signature and the body.
 const (
 	// The body of kindWave is one of the receiver's beacons, and the siblings that lead from it to the signed root.
@@ -33,6 +33,8 @@ const (
 	// That of the others is what encodeBody writes.
 	kindOwnStatement
 	KindForwardedStatements
+	// kindBeacon has the header of a status instead.
+	kindBeacon
 )
 
 const signatureBytes = len(chain.Signature{})
@@ -85,7 +87,7 @@ type peerState struct {
 	beacon                  chain.Hash
 	firstBeaconAt, beaconAt time.Duration
 	isInDemand              bool
-	statusSentAt            time.Duration
+	beaconSentAt            time.Duration
 	unverifiedBytes         int
 }
 
@@ -123,6 +125,9 @@ func (topic) RemovePeer(*mesh.Peer)    {}
 func (topic) ResumeSending(*mesh.Peer) {}
 
 func (t topic) HandleMessage(from *mesh.Peer, message []byte) error {
+	if len(message) == 1+statusHeaderBytes && message[0] == kindBeacon {
+		return t.HandleStatus(from, message[1:])
+	}
 	if len(message) == 0 || message[0] > KindForwardedStatements {
 		return fmt.Errorf("statement message has unknown kind %.1x", message)
 	}
@@ -154,13 +159,17 @@ func (p *Protocol) appendItem(items []byte, to *mesh.Peer, signer *identity.Iden
 	return append(binary.BigEndian.AppendUint16(items, uint16(len(signed)-signatureBytes)), signed...)
 }
 
-func (t topic) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
+func (p *Protocol) appendStatusHeader(buffer []byte, to *mesh.Peer) []byte {
 	var demandFlag byte
-	if t.isInDemand {
+	if p.isInDemand {
 		demandFlag = 1
 	}
-	t.peers[to.Index].statusSentAt = t.mesh.Now()
-	return t.appendInventory(append(append(buffer, demandFlag), t.renewBeacon().root[:]...))
+	p.peers[to.Index].beaconSentAt = p.mesh.Now()
+	return append(append(buffer, demandFlag), p.renewBeacon().root[:]...)
+}
+
+func (t topic) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
+	return t.appendInventory(t.appendStatusHeader(buffer, to))
 }
 
 func (t topic) HandleStatus(from *mesh.Peer, section []byte) error {

@@ -25,9 +25,6 @@ const (
 	// In one of independentRoundCount rounds some node starts a wave out of turn. So a starter whose waves are old, or
 	// differ between nodes, cannot keep statements from them.
 	independentRoundCount = 4
-	// In demand, a peer gets a beacon every minStatusInterval, or every statusGap for each peer.
-	minStatusInterval = 200 * time.Millisecond
-	statusGap         = 20 * time.Millisecond
 )
 
 // scheduler decides when this node starts a wave. Any wave serves all nodes, so mostly one node starts each round's.
@@ -101,13 +98,9 @@ func (p *Protocol) handleDemandTimer() {
 		p.independentAt = 0
 		return
 	}
-	now, overloadDelay, peers := p.mesh.Now(), p.options.GetOverloadDelay(), p.mesh.GetPeers()
-	p.demandTimer.Reset(minStatusInterval / 2)
-	interval := max(minStatusInterval, time.Duration(len(peers))*statusGap) + overloadDelay/4
-	for _, peer := range peers {
-		spread := time.Duration(p.mesh.Random.Int64N(int64(interval / 2)))
-		p.mesh.SendStatus(peer, max(p.peers[peer.Index].statusSentAt+interval-now, spread))
-	}
+	now, overloadDelay := p.mesh.Now(), p.options.GetOverloadDelay()
+	p.demandTimer.Reset(beaconInterval + overloadDelay/16)
+	p.sendBeacons()
 	usableCount, demandCount := p.countPeers()
 	if usableCount == 0 { // Nobody can answer.
 		p.roundTimes = [2]time.Duration{p.options.ReadClock(), p.options.ReadClock()}

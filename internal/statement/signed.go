@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
@@ -95,7 +94,7 @@ func (p *Protocol) getStatementSignBytes(signer *identity.Identity, body []byte)
 }
 
 // sendStatements follows the waves that they answer, which were queued for every peer when they arrived.
-func (p *Protocol) sendStatements(to *mesh.Peer, kind byte, maxDelay time.Duration, statements []*signedStatement) {
+func (p *Protocol) sendStatements(to *mesh.Peer, kind byte, statements []*signedStatement) {
 	var items []byte
 	for index, statement := range statements {
 		if !canSend(to) {
@@ -103,7 +102,7 @@ func (p *Protocol) sendStatements(to *mesh.Peer, kind byte, maxDelay time.Durati
 		}
 		items = p.appendItem(items, to, statement.signer, statement.encoded)
 		if index+1 == len(statements) || len(items) > maxListBytes || !p.directory.HasRoom(to, statements[index+1].signer) {
-			p.mesh.SendUrgent(to, mesh.ProtocolStatements, maxDelay, []byte{kind}, items)
+			p.mesh.SendUrgent(to, mesh.ProtocolStatements, 0, []byte{kind}, items)
 			items = items[:0]
 		}
 	}
@@ -123,6 +122,6 @@ func (p *Protocol) forgeStatements(root chain.Hash) {
 		}
 	}
 	for _, to := range p.mesh.GetPeers() {
-		p.sendStatements(to, KindForwardedStatements, 0, forged)
+		p.sendStatements(to, KindForwardedStatements, forged)
 	}
 }

@@ -87,7 +87,7 @@ func TestRefuseReplayedStatementsOfAbsentValidator(t *testing.T) {
 		c.Run(time.Second)
 		replayer.Call(func() {
 			for _, to := range replayer.Mesh.GetPeers() {
-				replayer.sendStatements(to, KindForwardedStatements, 0, old)
+				replayer.sendStatements(to, KindForwardedStatements, old)
 			}
 		})
 	}

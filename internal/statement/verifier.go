@@ -142,7 +142,7 @@ func (p *Protocol) acceptStatements(valid []receivedStatement) {
 		}
 	}
 	for index, to := range subscribers {
-		p.sendStatements(to, KindForwardedStatements, 0, forwarded[index])
+		p.sendStatements(to, KindForwardedStatements, forwarded[index])
 	}
 	if len(dated) > 0 {
 		p.options.OnStatements(dated)
