@@ -33,7 +33,7 @@ func newSignerCommand() *cobra.Command {
 		newSignerBackupCommand(), newSignerRestoreCommand(), newSignerPassphraseCommand(), newSignerSetOperatorCommand(),
 		newSignerPinCommand(), newSignerConfirmLaunchCommand(), newSignerGrowCommand(),
 		newSignerAttachCommand(), newSignerDetachCommand(), newSignerResumeCommand(), newSignerCheckStopCommand(),
-		newSignerStopHeightCommand(),
+		newSignerStopHeightCommand(), newSignerAuditCommand(),
 	)
 	return command
 }

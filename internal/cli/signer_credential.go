@@ -23,7 +23,7 @@ func newSignerCredentialCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newCredentialIssueCommand(), newCredentialObserverCommand(), newCredentialListCommand(),
-		newCredentialRevokeCommand(), newCredentialRotateCommand(),
+		newCredentialRevokeCommand(), newCredentialRotateCommand(), newCredentialAdministratorCommand(),
 	)
 	return command
 }
@@ -198,7 +198,7 @@ func newCredentialListCommand() *cobra.Command {
 func newCredentialRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "revoke SERIAL|NODE...",
-		Short:   "Revoke one certificate, or all certificates of a node or an observer",
+		Short:   "Revoke one certificate, or all certificates of a node, an observer or an administrator",
 		Example: "  haltsafe signer credential revoke 5D1C0A9E44B7F203 --home cluster/admin",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -212,7 +212,7 @@ func newCredentialRevokeCommand() *cobra.Command {
 func newCredentialRotateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "rotate REPLICA|admin",
-		Short:   "Replace the certificate of a running replica or of the admin home",
+		Short:   "Replace the certificate of a running replica or of this admin home",
 		Long:    "Installs a new certificate and revokes the earlier ones. For a node, use `issue` and then `revoke`.",
 		Example: "  haltsafe signer credential rotate a --home cluster/admin",
 		Args:    cobra.ExactArgs(1),
@@ -239,6 +239,23 @@ func newCredentialObserverCommand() *cobra.Command {
 	}
 	setOfflineAction(command, func(cluster *admin.Admin, names []string) error {
 		return cluster.CreateObserverHome(command.Context(), names[0], output)
+	})
+	addRequiredFlag(command, &output, "output", "directory for the new home")
+	return command
+}
+
+func newCredentialAdministratorCommand() *cobra.Command {
+	var output string
+	command := &cobra.Command{
+		Use:   "admin NAME",
+		Short: "Write an admin home for one person or program",
+		Long: "The journal and the audit record list its commands under NAME. It has every right of the first admin\n" +
+			"home, and a copy of the keys under the same passphrase.",
+		Example: "  haltsafe signer credential admin alice --home cluster/admin --output alice",
+		Args:    cobra.ExactArgs(1),
+	}
+	setOfflineAction(command, func(cluster *admin.Admin, names []string) error {
+		return cluster.CreateAdministratorHome(command.Context(), names[0], output)
 	})
 	addRequiredFlag(command, &output, "output", "directory for the new home")
 	return command

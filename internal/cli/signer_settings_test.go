@@ -27,7 +27,7 @@ func TestReplicaHasOnlyListedSettings(t *testing.T) {
 	for field := range reflect.TypeFor[home.Config]().Fields() {
 		fields = append(fields, field.Name)
 	}
-	require.ElementsMatch(t, []string{"Version", "Listen", "MetricsListen", "JournalMiB"}, fields)
+	require.ElementsMatch(t, []string{"Version", "Listen", "MetricsListen", "JournalMiB", "AuditMiB"}, fields)
 
 	sources, pattern := os.DirFS("../signer"), regexp.MustCompile(`\.(?:Getenv|LookupEnv|Environ)\("?(\w*)`)
 	require.NoError(t, fs.WalkDir(sources, ".", func(path string, _ fs.DirEntry, err error) error {

@@ -140,7 +140,8 @@ func TestInterruptedCommandsCanBeRepeated(t *testing.T) {
 	require.ErrorContains(t, err, "is incomplete")
 	require.NoError(t, admin.CreateObserverHome(t.Context(), "on-call", path))
 	require.NoDirExists(t, filepath.Join(path, home.KeyDirectory))
-	require.ErrorIs(t, admin.CreateObserverHome(t.Context(), "on-call", path), home.ErrNotEmpty)
+	require.NoError(t, admin.CreateObserverHome(t.Context(), "on-call", path))
+	require.ErrorIs(t, admin.CreateObserverHome(t.Context(), "other", path), home.ErrNotEmpty)
 }
 
 func TestUnreadableRegistryIsNeverOverwritten(t *testing.T) {

@@ -173,19 +173,6 @@ func (a *Admin) addNodeCredentials(
 	return credentials, nil
 }
 
-// CreateObserverHome writes a home that can read the status and the journal, and holds no consensus key.
-func (a *Admin) CreateObserverHome(ctx context.Context, name, path string) error {
-	var observerHome *home.Home
-	err := a.registerCertificates(ctx, func(_ *registry.Registry, next *change) (err error) {
-		observerHome, err = a.createHome(next, pki.Subject{Role: pki.RoleObserver, Name: name}, path)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return observerHome.Complete()
-}
-
 // createHome adds a certificate to next, and begins a home with it, the registry after next, and the keys if it
 // may hold them.
 func (a *Admin) createHome(next *change, subject pki.Subject, path string) (*home.Home, error) {

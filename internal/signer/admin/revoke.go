@@ -12,8 +12,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// RevokeCredentials revokes the certificate with each serial, or all certificates of each named node or observer,
-// and closes their connections. Without mayStopSigning it refuses to stop a key.
+// RevokeCredentials revokes the certificate with each serial, or all certificates of each named node, observer or
+// administrator, and closes their connections. Without mayStopSigning it refuses to stop a key.
 func (a *Admin) RevokeCredentials(ctx context.Context, serialsOrNames []string, mayStopSigning bool) error {
 	if mayStopSigning {
 		return a.forceRevocation(ctx, serialsOrNames)
@@ -68,7 +68,7 @@ func (a *Admin) planRevocation(current *registry.Registry, status Status, next *
 				next.RevokedNames[selector] = true
 				return true
 			}
-			return strings.EqualFold(subject.Serial, selector)
+			return strings.EqualFold(subject.Serial, selector) || subject.Role == pki.RoleAdmin && subject.Name == selector
 		})
 		if count == 0 {
 			return fmt.Errorf("cluster %q has issued no certificate with serial or node name %q", known.Cluster.Name, selector)

@@ -13,12 +13,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// RotateCredential gives a running replica, or the admin home, a new certificate and revokes its earlier ones.
+// RotateCredential gives a running replica, or this admin home, a new certificate and revokes its earlier ones.
 // The certificate is installed only once a majority has registered it, and its predecessors are revoked after that.
 func (a *Admin) RotateCredential(ctx context.Context, name string, mayStopSigning bool) (pki.Subject, error) {
 	subject := pki.Subject{Role: pki.RoleReplica, Name: name}
-	if name == DirectoryName {
-		subject.Role = pki.RoleAdmin
+	if own := a.home.GetCredential().Subject; own.Role == pki.RoleAdmin && (name == DirectoryName || name == own.Name) {
+		subject = pki.Subject{Role: pki.RoleAdmin, Name: own.Name}
 	}
 	ctx, unlock, err := a.lockAuthority(ctx)
 	if err != nil {

@@ -40,6 +40,7 @@ type Request struct {
 	// StatusKeys, unless it is nil, limits the status to these keys, and leaves out the connections.
 	StatusKeys []protocol.KeyID `json:"status_keys,omitzero"`
 	Journal    *journal.Query   `json:"journal,omitempty"`
+	Audit      *journal.Read    `json:"audit,omitempty"`
 	// JournalExchange is sent only between replicas.
 	JournalExchange *journal.Exchange `json:"journal_exchange,omitempty"`
 }
@@ -66,6 +67,8 @@ type Response struct {
 	// JournalCoverage accompanies Journal, except from a release before 0.4.0.
 	JournalCoverage *journal.Coverage `json:"journal_coverage,omitempty"`
 	JournalExchange *journal.Exchange `json:"journal_exchange,omitempty"`
+	// Audit is nil from a release before 0.4.0.
+	Audit *journal.ReadResult `json:"audit,omitempty"`
 
 	ChainReports []chainwatch.Report `json:"chain_reports,omitempty"`
 	// LockHolder describes the other command that has the lock which the request asked for.

@@ -15,6 +15,7 @@ import (
 const (
 	configFormatVersion = 1
 	defaultJournalMiB   = 512
+	defaultAuditMiB     = 1024
 	maxJournalMiB       = 16 << 10
 )
 
@@ -24,20 +25,22 @@ type Config struct {
 	Listen        string `toml:"listen" comment:"Address to bind. Empty: the address at which the other replicas reach this one."`
 	MetricsListen string `toml:"metrics_listen" comment:"Address of the HTTP server for /metrics, /healthz and /readyz. Empty: none."`
 	JournalMiB    int64  `toml:"journal_mib,omitempty"`
+	AuditMiB      int64  `toml:"audit_mib,omitempty"`
 }
 
 // ReadConfig reads the replica's settings.
 func (h *Home) ReadConfig() (Config, error) {
-	config := Config{Version: configFormatVersion, JournalMiB: defaultJournalMiB}
+	config := Config{Version: configFormatVersion, JournalMiB: defaultJournalMiB, AuditMiB: defaultAuditMiB}
 	if err := configfile.ReadTOML(h.Join(ConfigFile), &config); err != nil {
 		return Config{}, err
 	}
 	if config.Version != configFormatVersion {
 		return Config{}, fmt.Errorf("%s has version %d, expected %d", h.Join(ConfigFile), config.Version, configFormatVersion)
 	}
-	if config.JournalMiB < 1 || config.JournalMiB > maxJournalMiB {
-		return Config{}, fmt.Errorf("%s has journal_mib %d, expected 1 to %d",
-			h.Join(ConfigFile), config.JournalMiB, maxJournalMiB)
+	for name, size := range map[string]int64{"journal_mib": config.JournalMiB, "audit_mib": config.AuditMiB} {
+		if size < 1 || size > maxJournalMiB {
+			return Config{}, fmt.Errorf("%s has %s %d, expected 1 to %d", h.Join(ConfigFile), name, size, maxJournalMiB)
+		}
 	}
 	return config, nil
 }

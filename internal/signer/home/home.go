@@ -46,6 +46,8 @@ const (
 	DataDirectory        = "data"
 	JournalDirectory     = "journal"
 	JournalCopyDirectory = "journal-copies"
+	AuditDirectory       = "audit"
+	AuditCopyDirectory   = "audit-copies"
 
 	replicaPublicKeyFile = "config/replica.pub"
 	authorityFile        = "config/authority.age"

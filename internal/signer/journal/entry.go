@@ -1,6 +1,8 @@
 // Package journal keeps a bounded record of what a replica has signed, which blocks its keys have missed, and which
 // commands it has received. It explains the past to an operator. No signing decision reads it or waits for it.
 //
+// A second Journal is the audit record, which holds each signature in full and so fills much faster.
+//
 // Each replica also keeps a copy of the segments of every other, and a search reports the intervals that it lacks.
 package journal
 
@@ -48,6 +50,8 @@ type Event struct {
 	// Invocation links the two events of one command. Only the second has an Outcome.
 	Invocation string  `json:"invocation,omitempty"`
 	Outcome    Outcome `json:"outcome,omitempty"`
+	// Administrator is the name in the certificate with which a command was sent.
+	Administrator string `json:"administrator,omitempty"`
 }
 
 // Entry is an event of the named key or, if Key is empty, of the whole replica.
@@ -75,6 +79,10 @@ type record struct {
 	Time time.Time `json:"time"`
 	Event
 	Keys []string `json:"keys"`
+	// Signatures stands in for Keys in an audit record.
+	Signatures *signatureGroup `json:"signatures,omitempty"`
+	// Routes is set in the first record of a batch.
+	Routes []route `json:"routes,omitempty"`
 }
 
 // Validate checks q.Limit.

@@ -15,6 +15,8 @@ const MaxExchangeSize = 1 << 20
 // segments of all replicas, so entries outlive any number of successive replacements.
 type Exchange struct {
 	Sender string `json:"sender"`
+	// IsAudit is Config.IsAudit of both journals.
+	IsAudit bool `json:"audit,omitempty"`
 	// Segments lists what the sender has, by the name of the replica that wrote it.
 	Segments map[string][]Segment `json:"segments"`
 	// ActiveName is the segment that the sender writes, and MaxSize its Config.MaxSize.
@@ -36,7 +38,7 @@ type Chunk struct {
 // members of the cluster.
 func (j *Journal) NewExchange(replicas []string, received Exchange) (Exchange, error) {
 	exchange := Exchange{
-		Sender: j.config.Replica, Segments: map[string][]Segment{},
+		Sender: j.config.Replica, IsAudit: j.config.IsAudit, Segments: map[string][]Segment{},
 		ActiveName: j.writer.getActiveName(), MaxSize: j.config.MaxSize,
 	}
 	for _, replica := range replicas {

@@ -23,6 +23,8 @@ type Config struct {
 	MaxSize int64
 	// HasFormerHome means that Replica may have recorded entries even if Directory is empty.
 	HasFormerHome bool
+	// IsAudit tells a replica's audit record from its journal.
+	IsAudit bool
 }
 
 // Journal holds the entries of one replica, and copies of those of the others. It is safe for concurrent use within one
@@ -35,9 +37,11 @@ type Journal struct {
 	pending []record
 	// pendingIndexes has the index in pending of each event that keys can share.
 	pendingIndexes map[Event]int
-	pendingCounts  map[string]int
-	overflow       overflow
-	flushedTime    time.Time
+	// pendingCounts is indexed by key.
+	pendingCounts map[string]int
+	signatures    pendingSignatures
+	overflow      overflow
+	flushedTime   time.Time
 
 	// flushMutex guards writer and compressor. It is taken before mutex.
 	flushMutex sync.Mutex
@@ -50,7 +54,12 @@ func Open(config Config, now time.Time) *Journal {
 	own := &store{directory: config.Directory, maxSize: config.MaxSize}
 	j := &Journal{
 		config: config, stores: map[string]*store{config.Replica: own}, writer: segmentWriter{store: own},
-		pendingIndexes: map[Event]int{}, pendingCounts: map[string]int{}, compressor: gzip.NewWriter(nil),
+		pendingIndexes: map[Event]int{}, pendingCounts: map[string]int{}, signatures: newPendingSignatures(),
+	}
+	j.compressor = gzip.NewWriter(nil)
+	if config.IsAudit {
+		// Signatures have no repetitions, so a higher level gains little.
+		j.compressor, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed)
 	}
 	j.flushedTime = now.UTC()
 	j.writer.openFirstSegment(now, config.HasFormerHome)
@@ -70,15 +79,7 @@ func (j *Journal) getStore(replica string) *store {
 func (j *Journal) AddEntry(entry Entry) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.pendingCounts[entry.Key]++
-	if excess := j.pendingCounts[entry.Key] - maxPendingKeyEntryCount; excess > 0 {
-		if len(j.overflow.Keys) == 0 {
-			j.overflow.FirstTime = entry.Time.UTC()
-		}
-		if excess == 1 {
-			j.overflow.Keys = append(j.overflow.Keys, entry.Key)
-		}
-		j.overflow.LastTime = getLaterTime(j.overflow.LastTime, entry.Time.UTC())
+	if !j.admitEntry(entry.Key, entry.Time, true) {
 		return
 	}
 	if len(entry.Detail) > maxDetailSize {
@@ -94,6 +95,24 @@ func (j *Journal) AddEntry(entry Entry) {
 	j.pending[index].Keys = append(j.pending[index].Keys, entry.Key)
 }
 
+// admitEntry counts an entry of key, and records an overflow unless it is within the key's limit and hasRoom is set.
+func (j *Journal) admitEntry(key string, now time.Time, hasRoom bool) bool {
+	count := j.pendingCounts[key]
+	if hasRoom && count < maxPendingKeyEntryCount {
+		j.pendingCounts[key]++
+		return true
+	}
+	if len(j.overflow.Keys) == 0 {
+		j.overflow.FirstTime = now.UTC()
+	}
+	if count <= maxPendingKeyEntryCount {
+		j.pendingCounts[key] = maxPendingKeyEntryCount + 1
+		j.overflow.Keys = append(j.overflow.Keys, key)
+	}
+	j.overflow.LastTime = getLaterTime(j.overflow.LastTime, now.UTC())
+	return false
+}
+
 // Flush makes the queued entries durable. After an error they may be lost, which searches report as a gap.
 func (j *Journal) Flush() error {
 	j.flushMutex.Lock()
@@ -101,6 +120,8 @@ func (j *Journal) Flush() error {
 	j.mutex.Lock()
 	records, dropped := j.pending, j.overflow
 	j.pending, j.overflow = nil, overflow{}
+	routes := j.signatures.routes
+	j.signatures = newPendingSignatures()
 	clear(j.pendingIndexes)
 	clear(j.pendingCounts)
 	j.mutex.Unlock()
@@ -108,6 +129,7 @@ func (j *Journal) Flush() error {
 		return nil
 	}
 	sortRecords(records)
+	records[0].Routes = routes
 	batch, err := encodeBatch(records, dropped, j.compressor)
 	if err == nil {
 		err = j.writer.appendBatch(batch, records[0].Time)

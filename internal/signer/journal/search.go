@@ -42,15 +42,19 @@ func (j *Journal) SearchEntries(ctx context.Context, query Query) ([]Entry, Cove
 	if search.hasMore() {
 		query.Since = entries[0].Time
 	}
-	activeName, tailCause := "", GapUnreachable
-	if source == j.writer.store {
-		activeName, tailCause = j.writer.getActiveName(), GapWriteFailure
-	}
-	gaps := append(source.findBoundaryGaps(segments, query.Since, activeName, tailCause), search.gaps...)
+	gaps := append(j.findBoundaryGaps(source, segments, query.Since), search.gaps...)
 	return entries, Coverage{search.hasMore(), slices.DeleteFunc(gaps, func(gap Gap) bool {
 		_, isRelevant := gap.Intersect(query.Since, query.Until)
 		return !isRelevant
 	})}, nil
+}
+
+// findBoundaryGaps is that of source, which may be the store that this process writes.
+func (j *Journal) findBoundaryGaps(source *store, segments []Segment, since time.Time) []Gap {
+	if source == j.writer.store {
+		return source.findBoundaryGaps(segments, since, j.writer.getActiveName(), GapWriteFailure)
+	}
+	return source.findBoundaryGaps(segments, since, "", GapUnreachable)
 }
 
 // maxBatchGapCount is the number of gaps within segments beyond which a search merges those of one cause.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,9 +22,10 @@ type activityTracker struct {
 
 type keyActivity struct {
 	signedTime, refusalTime time.Time
-	signedPosition          chain.Position
-	refusal                 string
-	missedHeight            int64
+	// signedPositions are the latest that the journal has, newest first. A key's nodes ask for the same ones.
+	signedPositions [8]chain.Position
+	refusal         string
+	missedHeight    int64
 }
 
 func (t *activityTracker) getKey(id protocol.KeyID) *keyActivity {
@@ -46,32 +48,41 @@ func (t *activityTracker) listActivities() map[protocol.KeyID]control.KeyActivit
 }
 
 // recordActivity notes a reply that has already been sent.
-func (s *server) recordActivity(frame *protocol.ReplicaFrame) {
+func (s *server) recordActivity(node *nodeLink, frame *protocol.ReplicaFrame) {
 	switch vote := frame.Vote; {
 	case frame.Control != nil && frame.Control.Error != "":
 		s.recordRefusal(frame.Key, frame.Control.Error)
-	case vote == nil || vote.ID == 0:
+	case vote == nil:
 	case vote.Outcome == protocol.OutcomeSigned:
-		s.recordSignature(frame.Key, vote.Signed.Message)
-	case vote.Outcome == protocol.OutcomeRefused:
+		s.recordSignature(frame.Key, node, vote)
+	case vote.Outcome == protocol.OutcomeRefused && vote.ID != 0:
 		s.recordRefusal(frame.Key, vote.Reason)
 	}
 }
 
-func (s *server) recordSignature(id protocol.KeyID, message chain.Message) {
-	tracker := &s.activity
+// recordSignature also takes a vote that a node has read back, which may be its first release.
+func (s *server) recordSignature(id protocol.KeyID, node *nodeLink, vote *protocol.VoteReply) {
+	tracker, message := &s.activity, vote.Signed.Message
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	key := tracker.getKey(id)
-	key.signedTime = time.Now()
-	if key.signedPosition == message.Position {
+	activity := tracker.getKey(id)
+	if vote.ID != 0 {
+		activity.signedTime = time.Now()
+	}
+	positions := activity.signedPositions[:]
+	if slices.Contains(positions, message.Position) {
 		return
 	}
-	key.signedPosition = message.Position
-	detail := tracker.details.GetOrCompute(message, message.String)
-	s.addJournalEntry(id, journal.Event{
-		Kind: journal.KindSigned, FirstHeight: message.Height, LastHeight: message.Height, Detail: detail,
+	copy(positions[1:], positions)
+	positions[0] = message.Position
+	key, now := (*s.keys.Load())[id], s.Now()
+	s.audit.AddSignature(now, journal.Signature{
+		Key: key.Name, PublicKey: key.PublicKey, ChainID: key.ChainID, SignedMessage: vote.Signed, Node: node.name,
 	})
+	s.journal.AddEntry(journal.Entry{Time: now, Key: key.Name, Event: journal.Event{
+		Kind: journal.KindSigned, FirstHeight: message.Height, LastHeight: message.Height,
+		Detail: tracker.details.GetOrCompute(message, message.String),
+	}})
 }
 
 func (s *server) recordRefusal(id protocol.KeyID, reason string) {

@@ -95,6 +95,9 @@ func (s *server) handleRequest(
 	if err == nil && request.Journal != nil {
 		err = s.searchJournal(ctx, *request.Journal, response)
 	}
+	if err == nil && request.Audit != nil {
+		err = s.readAudit(*request.Audit, response)
+	}
 	if err == nil && request.JournalExchange != nil {
 		err = s.serveExchange(sender, *request.JournalExchange, response)
 	}

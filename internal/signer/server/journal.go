@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ const journalFlushInterval = 5 * time.Second
 func (s *server) openJournal() {
 	subject := s.home.GetCredential().Subject
 	config := journal.Config{
-		Replica: subject.Name, MaxSize: s.maxJournalSize, HasFormerHome: s.restoreEvidence != "",
+		Replica: subject.Name, MaxSize: s.settings.JournalMiB << 20, HasFormerHome: s.restoreEvidence != "",
 		Directory: s.home.Join(home.JournalDirectory), CopyDirectory: s.home.Join(home.JournalCopyDirectory),
 	}
 	// A replacement revokes the certificate of the former home.
@@ -32,12 +33,16 @@ func (s *server) openJournal() {
 			config.HasFormerHome = true
 		}
 	}
-	s.journal, s.journalCopiers = journal.Open(config, s.Now()), s.newJournalCopiers()
+	s.journal = journal.Open(config, s.Now())
+	config.Directory, config.CopyDirectory = s.home.Join(home.AuditDirectory), s.home.Join(home.AuditCopyDirectory)
+	config.MaxSize, config.IsAudit = s.settings.AuditMiB<<20, true
+	s.audit = journal.Open(config, s.Now())
+	s.journalCopiers = s.newJournalCopiers()
 }
 
 // closeJournal also delivers the last entries if ctx has ended. After a restart, the next incarnation does.
 func (s *server) closeJournal(ctx context.Context) {
-	s.reportJournalResult(s.journal.Close())
+	s.reportJournalResult(errors.Join(s.journal.Close(), s.audit.Close()))
 	if ctx.Err() != nil {
 		s.deliverLastEntries(ctx)
 	}
@@ -56,7 +61,7 @@ func (s *server) runJournalWriter(ctx context.Context) {
 }
 
 func (s *server) flushJournal() {
-	s.reportJournalResult(s.journal.Flush())
+	s.reportJournalResult(errors.Join(s.journal.Flush(), s.audit.Flush()))
 	for _, copier := range s.journalCopiers {
 		copier.scheduleCopy()
 	}
@@ -115,6 +120,21 @@ func (s *server) searchJournal(ctx context.Context, query journal.Query, respons
 	return nil
 }
 
+// readAudit flushes before it lists this replica's own segments, so that an export has all that preceded it.
+func (s *server) readAudit(read journal.Read, response *control.Response) error {
+	index, err := s.configured.Cluster.FindMember(read.Replica)
+	if err != nil {
+		return err
+	}
+	isStalled := index == s.index && read.Name == "" && !s.flushJournalWithTimeout()
+	result, err := s.audit.ReadSegments(read)
+	if isStalled {
+		result.Gaps = append(result.Gaps, journal.Gap{Since: s.audit.GetFlushedTime(), Cause: journal.GapWriteFailure})
+	}
+	response.Audit = &result
+	return err
+}
+
 func redactPasswords(text string) string {
 	return strings.Join(registry.RedactArguments(strings.Fields(text)), " ")
 }
@@ -132,7 +152,8 @@ func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocat
 	if !isNew && outcome == nil {
 		return
 	}
-	event, text := journal.Event{Kind: journal.KindCommand, Invocation: invocation.ID}, invocation.CommandLine
+	event := journal.Event{Kind: journal.KindCommand, Invocation: invocation.ID, Administrator: sender.Name}
+	text := invocation.CommandLine
 	if outcome != nil {
 		event.Outcome = journal.OutcomeSucceeded
 		if outcome.Error != "" {
@@ -141,5 +162,6 @@ func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocat
 	}
 	event.Detail = fmt.Sprintf("%v %s: %s", sender, cmp.Or(event.Outcome, "started"), text)
 	s.addJournalEntry(0, event)
+	s.audit.AddEntry(journal.Entry{Time: s.Now(), Event: event})
 	s.flushJournalWithTimeout()
 }

@@ -25,10 +25,11 @@ const (
 
 var errExchangeAnswered = errors.New("the peer has answered")
 
-// journalCopier keeps the journal equal with that of one peer. It has connections of its own, so that no vote waits
-// behind a chunk or for its write.
+// journalCopier keeps the journal, or the audit record, equal with that of one peer. It has connections of its own,
+// so that no vote waits behind a chunk or for its write.
 type journalCopier struct {
 	server    *server
+	journal   *journal.Journal
 	peerIndex int
 	scheduled chan struct{}
 	// received is the peer's latest message, and zero after a failure.
@@ -38,7 +39,10 @@ type journalCopier struct {
 func (s *server) newJournalCopiers() (copiers []*journalCopier) {
 	for index := range s.configured.Cluster.Members {
 		if index != s.index {
-			copiers = append(copiers, &journalCopier{server: s, peerIndex: index, scheduled: make(chan struct{}, 1)})
+			for _, copied := range []*journal.Journal{s.journal, s.audit} {
+				copiers = append(copiers,
+					&journalCopier{server: s, journal: copied, peerIndex: index, scheduled: make(chan struct{}, 1)})
+			}
 		}
 	}
 	return copiers
@@ -53,10 +57,14 @@ func (s *server) listReplicaNames() (names []string) {
 
 // answerExchange stores the chunks of received, and returns the next message for its sender.
 func (s *server) answerExchange(received journal.Exchange) (journal.Exchange, error) {
-	if err := s.journal.StoreChunks(s.listReplicaNames(), received.Chunks); err != nil {
+	copied := s.journal
+	if received.IsAudit {
+		copied = s.audit
+	}
+	if err := copied.StoreChunks(s.listReplicaNames(), received.Chunks); err != nil {
 		return journal.Exchange{}, err
 	}
-	return s.journal.NewExchange(s.listReplicaNames(), received)
+	return copied.NewExchange(s.listReplicaNames(), received)
 }
 
 func (s *server) serveExchange(sender pki.Subject, received journal.Exchange, response *control.Response) error {
@@ -103,7 +111,7 @@ func (c *journalCopier) run(ctx context.Context) {
 
 // copySegments exchanges chunks until neither replica lacks any.
 func (c *journalCopier) copySegments(ctx context.Context, pauseFactor int) error {
-	request, err := c.server.journal.NewExchange(c.server.listReplicaNames(), c.received)
+	request, err := c.journal.NewExchange(c.server.listReplicaNames(), c.received)
 	for err == nil {
 		startTime := time.Now()
 		if c.received, err = c.sendExchange(ctx, request); err != nil {

@@ -77,7 +77,7 @@ func (s *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeFrame)
 
 // recordReply counts the outcome of a request, and the latency of a signature.
 func (s *server) recordReply(node *nodeLink, frame *protocol.ReplicaFrame) {
-	s.recordActivity(frame)
+	s.recordActivity(node, frame)
 	if frame.Vote == nil || frame.Vote.ID == 0 {
 		return
 	}

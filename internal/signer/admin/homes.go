@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// CreateObserverHome writes a home that can read the status and the journal, and holds no consensus key.
+func (a *Admin) CreateObserverHome(ctx context.Context, name, path string) error {
+	return a.createStaffHome(ctx, pki.Subject{Role: pki.RoleObserver, Name: name}, path)
+}
+
+// CreateAdministratorHome writes a further admin home, with the keys and the authority under the same passphrase. The
+// journal has its commands under name.
+func (a *Admin) CreateAdministratorHome(ctx context.Context, name, path string) error {
+	return a.createStaffHome(ctx, pki.Subject{Role: pki.RoleAdmin, Name: name}, path)
+}
+
+// createStaffHome changes nothing if path already is a valid home of subject.
+func (a *Admin) createStaffHome(ctx context.Context, subject pki.Subject, path string) error {
+	var created *home.Home
+	err := a.registerCertificates(ctx, func(current *registry.Registry, next *change) (err error) {
+		if isHomeOf(path, subject, current) {
+			return nil
+		}
+		for _, credential := range current.Credentials {
+			// A revocation or a rotation selects by name.
+			hasAdministrator := subject.Role == pki.RoleAdmin || credential.Role == pki.RoleAdmin
+			if hasAdministrator && credential.Name == subject.Name && !credential.Revoked {
+				return fmt.Errorf("the cluster already has %v: choose another name, or revoke that", credential.Subject)
+			}
+		}
+		if created, err = a.createHome(next, subject, path); err != nil || subject.Role != pki.RoleAdmin {
+			return err
+		}
+		authority, err := a.home.OpenAuthority()
+		if err != nil {
+			return err
+		}
+		return created.WriteAuthority(authority)
+	})
+	if err != nil || created == nil {
+		return err
+	}
+	return created.Complete()
+}
+
+// isHomeOf reports whether path is a home of the cluster with an unrevoked certificate of subject's role and name.
+func isHomeOf(path string, subject pki.Subject, contents *registry.Registry) bool {
+	existing, err := home.Open(path, nil)
+	if err != nil {
+		return false
+	}
+	own := existing.GetCredential().Subject
+	return own.Role == subject.Role && own.Name == subject.Name &&
+		existing.GetRegistry().Cluster.ID == contents.Cluster.ID && contents.CheckCertificate(own) == nil
+}

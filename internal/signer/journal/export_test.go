@@ -1,0 +1,124 @@
+package journal
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+func signPrecommit(height int64, block byte) Signature {
+	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	signature := Signature{Key: "key", PublicKey: chain.PublicKey(privateKey[32:]), ChainID: "hub", Node: "primary"}
+	signature.Position = chain.Position{Height: height, Step: chain.StepPrecommit}
+	signature.Block = chain.BlockID{Hash: chain.Hash{block}, PartsHash: chain.Hash{1}, PartCount: 1, Time: 1e18 + 1}
+	signature.Signature = chain.Signature(ed25519.Sign(privateKey, signature.SignBytes("hub")))
+	return signature
+}
+
+// writeAuditSegment returns a closed segment with one batch for each element of batches.
+func writeAuditSegment(t *testing.T, batches ...[]Signature) []byte {
+	audit := Open(Config{Replica: "a", Directory: t.TempDir(), MaxSize: 1 << 30, IsAudit: true}, time.Now())
+	for _, batch := range batches {
+		for _, signature := range batch {
+			audit.AddSignature(time.Now(), signature)
+		}
+		require.NoError(t, audit.Flush())
+	}
+	require.NoError(t, audit.Close())
+	list, err := audit.ReadSegments(Read{Replica: "a"})
+	require.NoError(t, err)
+	result, err := audit.ReadSegments(Read{Replica: "a", Name: list.Segments[0].Name})
+	require.NoError(t, err)
+	return result.Content
+}
+
+// exportContent returns the JSON lines from offset on, and the next offset.
+func exportContent(t *testing.T, content []byte, offset int64) (string, int64) {
+	var lines bytes.Buffer
+	decoder := SegmentDecoder{Offset: offset}
+	for decoder.GetReadOffset() < int64(len(content)) {
+		remaining := content[decoder.GetReadOffset():]
+		const readSize = 100
+		require.NoError(t, decoder.AddContent(remaining[:min(len(remaining), readSize)], len(remaining) <= readSize,
+			func(entry AuditEntry) error { return json.NewEncoder(&lines).Encode(entry) }))
+	}
+	return lines.String(), decoder.Offset
+}
+
+func TestExportContinuesAfterEveryPartialCopy(t *testing.T) {
+	content := writeAuditSegment(t, []Signature{signPrecommit(1, 1)}, []Signature{signPrecommit(2, 1)})
+	expected, _ := exportContent(t, content, 0)
+	require.Equal(t, 2, strings.Count(expected, `"node":"primary"`))
+	for size := range content {
+		first, offset := exportContent(t, content[:size], 0)
+		second, offset := exportContent(t, content, offset)
+		require.Equal(t, expected, first+second, "size=%d", size)
+		require.Equal(t, int64(len(content)), offset)
+	}
+}
+
+func TestExportReportsDamageAndOverflow(t *testing.T) {
+	var burst []Signature
+	for height := range int64(maxPendingKeyEntryCount + 1) {
+		burst = append(burst, signPrecommit(2+height, 1))
+	}
+	content := writeAuditSegment(t, []Signature{signPrecommit(1, 1)}, burst)
+	content[bytes.IndexByte(content, '\t')+50]++
+	lines, _ := exportContent(t, content, 0)
+	require.Regexp(t, `(?s)^[^\n]*"cause":"damage".*"cause":"overflow"`, lines)
+	var verifier Verifier
+	require.NoError(t, verifier.VerifyLines(strings.NewReader(lines)))
+	require.Equal(t, AuditCounts{SignatureCount: maxPendingKeyEntryCount, GapCount: 2}, verifier.Counts)
+}
+
+func TestVerifierFindsChangedFieldAndDoubleSignature(t *testing.T) {
+	line, _ := exportContent(t, writeAuditSegment(t, []Signature{signPrecommit(7, 1)}), 0)
+	verifyText := func(text string) error { return new(Verifier).VerifyLines(strings.NewReader(text)) }
+	require.NoError(t, verifyText("\ufeff"+strings.ReplaceAll(line+"\n"+line, "\n", "\r\n")))
+	for old, changed := range map[string]string{
+		`"height":7`: `"height":8`, `"hub"`: `"other"`, `"hash":"01`: `"hash":"02`, `"public_key":"O`: `"public_key":"P`,
+		`"signature":{`: `"other":{`,
+	} {
+		require.Contains(t, line, old)
+		require.ErrorContains(t, verifyText(line+strings.Replace(line, old, changed, 1)), "line 2", old)
+	}
+	conflict, _ := exportContent(t, writeAuditSegment(t, []Signature{signPrecommit(7, 2)}), 0)
+	require.ErrorContains(t, verifyText(line+conflict), "double signature")
+}
+
+// One iteration records the prevotes and precommits of five blocks, and flushes them.
+func BenchmarkAuditRecord(b *testing.B) {
+	for _, keyCount := range []int{1, 60, 10_000} {
+		b.Run(fmt.Sprint("keys=", keyCount), func(b *testing.B) {
+			audit := Open(Config{Replica: "a", Directory: b.TempDir(), MaxSize: 1 << 40, IsAudit: true}, time.Now())
+			signatures := make([]Signature, keyCount)
+			for index := range signatures {
+				signatures[index] = signPrecommit(1, 1)
+				signatures[index].Key = fmt.Sprint("validator-", index)
+				_, _ = rand.Read(signatures[index].PublicKey[:])
+			}
+			for b.Loop() {
+				for range 10 {
+					for index := range signatures {
+						signatures[index].Height++
+						_, _ = rand.Read(signatures[index].Signature[:])
+						audit.AddSignature(time.Now(), signatures[index])
+					}
+				}
+				require.NoError(b, audit.Flush())
+			}
+			signatureCount := float64(b.N * 10 * keyCount)
+			b.ReportMetric(float64(audit.writer.active.Load().Size)/signatureCount, "bytes/signature")
+			b.ReportMetric(float64(b.Elapsed())/signatureCount, "ns/signature")
+		})
+	}
+}
