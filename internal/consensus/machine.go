@@ -94,6 +94,8 @@ type roundState struct {
 	startedAt   time.Duration
 	proposal    *chain.SignedMessage
 	proposedAt  instant
+	// proposalDelay counts from when the block was due, and omits the proposer's wait for precommits.
+	proposalDelay time.Duration
 	// progressAt is the time of the last BlockProgress.
 	progressAt time.Duration
 	proposer   proposerState

@@ -20,6 +20,7 @@ func (m *Machine) addProposal(proposal chain.SignedMessage) {
 		round.proposal = &proposal
 		block := height.blocks.get(proposal.Block)
 		round.proposedAt.setOnce(m.now)
+		round.proposalDelay = m.now - max(m.getDueTime(), min(m.getExpectedProposalTime(), m.now))
 		block.proposedAt = round.proposedAt
 		block.proposalRound = round.number
 		if proposal.POLRound != noRound {

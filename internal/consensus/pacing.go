@@ -7,6 +7,8 @@ const (
 	// leaves them only remainingLagPercent of an interval, so that no burst of blocks follows.
 	maxLagIntervals     = 6
 	remainingLagPercent = 40
+	// maxSlowLagIntervals is how far slow signers may put the chain behind its schedule.
+	maxSlowLagIntervals = 3
 )
 
 // schedule says when the block of a height is due, on this node's monotonic clock.
@@ -45,11 +47,19 @@ func (m *Machine) getLatePrecommitDeadline() time.Duration {
 	switch {
 	case previous == nil || previous.finished.power == previous.validators.TotalPower():
 		return m.round.startedAt
-	case presence.hasRecorded && presence.listRegularSigners().Without(m.listFinishedValidators()).Count() == 0:
-		return previous.decidedAt + min(m.config.Timeouts.LatePrecommit, m.height.schedule.interval)
-	default:
+	case !presence.hasRecorded:
 		return m.getExpectedPrecommitDeadline()
 	}
+	schedule := m.height.schedule
+	deadline := previous.decidedAt + min(m.config.Timeouts.LatePrecommit, schedule.interval)
+	for index := range presence.listRegularSigners().Without(m.listFinishedValidators()).All() {
+		if !presence.isSlowSigner(index) {
+			return m.getExpectedPrecommitDeadline()
+		}
+		affordable := schedule.dueAt + maxSlowLagIntervals*max(schedule.interval, time.Second)
+		deadline = max(deadline, min(m.getExpectedPrecommitDeadline(), affordable))
+	}
+	return deadline
 }
 
 // getExpectedPrecommitDeadline is getLatePrecommitDeadline while a regular signer is missing. It requires m.previous.

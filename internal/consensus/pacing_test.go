@@ -224,3 +224,55 @@ func TestVoterOutwaitsProposerOfRoundAfterKilledProposer(t *testing.T) {
 		voter.takeRequest(1, chain.StepPrevote, nilBlock)
 	}
 }
+
+// commitWithLateSigner commits a height 200 ms after its proposal, and reports whether the next proposer waits for the
+// precommit of validator 2, which follows after delay.
+func (n *testNode) commitWithLateSigner(delay time.Duration) (isRecorded bool) {
+	const lateIndex = 2
+	n.advanceClock(max(0, n.machine.getDueTime()-n.now))
+	n.receiveProposal(0, blockX, noRound)
+	n.advanceClock(200 * time.Millisecond)
+	commit := n.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 3)
+	n.handle(Votes{Group: commit})
+	n.startNextHeight(commit)
+	wait := max(n.machine.getDueTime(), n.machine.getLatePrecommitDeadline()) - n.now
+	if n.advanceClock(min(delay, wait)); delay > wait {
+		return false
+	}
+	n.handle(Votes{Group: n.chain.SignGroup(n.validators, commit.Message, lateIndex)})
+	n.lastCommit = n.chain.SignGroup(n.validators, commit.Message)
+	return true
+}
+
+func TestSignerThatIsAlwaysLateDoesNotSetPace(t *testing.T) {
+	node := newTestNode(t, noValidator)
+	node.machine.config.SeesAllPrecommits = true
+	for range regularCommitCount {
+		node.commitWithLateSigner(0)
+	}
+	startedAt := node.now
+	for range 50 {
+		node.commitWithLateSigner(950 * time.Millisecond)
+	}
+	require.InDelta(t, 50, (node.now - startedAt).Seconds(), 1)
+}
+
+func TestSignerThatIsLateInFailoverStaysInEveryCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		stall     time.Duration
+		lateCount int
+	}{
+		"on schedule":     {0, 5},
+		"behind schedule": {3 * time.Second, slowCommitCount},
+	} {
+		node := newTestNode(t, noValidator)
+		node.machine.config.SeesAllPrecommits = true
+		for range regularCommitCount {
+			node.commitWithLateSigner(0)
+		}
+		node.advanceClock(test.stall)
+		for count := range test.lateCount {
+			require.True(t, node.commitWithLateSigner(1300*time.Millisecond), "%s, height %d", name, count)
+		}
+	}
+}

@@ -9,6 +9,8 @@ import (
 const (
 	// A regular signer is in each of the last regularCommitCount recorded commits.
 	regularCommitCount = 8
+	// A slow signer was late for slowCommitCount of them.
+	slowCommitCount = 3
 	// A height that has lasted haltDuration longer than a block interval has ended a halt.
 	haltDuration = 5 * time.Second
 	// A node may lack the votes of a healthy proposer, so from maxNonVoterRounds on, every proposer gets its timeout.
@@ -25,6 +27,8 @@ type presence struct {
 	hasRecorded bool
 	// history holds recorded and its predecessors, the latest last.
 	history []chain.Bitmap
+	// lateHistory holds decision.late of the same commits.
+	lateHistory []chain.Bitmap
 	// reachable is the network layer's hint, or nil.
 	reachable              chain.Bitmap
 	reachablePower         int64
@@ -53,10 +57,15 @@ func (m *Machine) inheritPresence(event StartHeight) presence {
 		inherited.hasRecorded = true
 		// A new validator has signed nothing, so it is no regular signer.
 		newValidators := reindexPresent(nil, from, to)
-		for _, signers := range finished.history[max(0, len(finished.history)+1-regularCommitCount):] {
-			inherited.history = append(inherited.history, reindexPresent(signers, from, to).Without(newValidators))
+		inheritHistory := func(history []chain.Bitmap) (kept []chain.Bitmap) {
+			for _, signers := range history[max(0, len(history)+1-regularCommitCount):] {
+				kept = append(kept, reindexPresent(signers, from, to).Without(newValidators))
+			}
+			return kept
 		}
-		inherited.history = append(inherited.history, inherited.recorded)
+		inherited.history = append(inheritHistory(finished.history), inherited.recorded)
+		late := reindexPresent(m.previous.late, m.previous.validators, to)
+		inherited.lateHistory = append(inheritHistory(finished.lateHistory), late)
 	}
 	return inherited
 }
@@ -86,6 +95,16 @@ func (p *presence) listRegularSigners() chain.Bitmap {
 		regular = regular.Without(regular.Without(signers))
 	}
 	return regular
+}
+
+func (p *presence) isSlowSigner(index int) bool {
+	lateCount := 0
+	for _, late := range p.lateHistory {
+		if late.Has(index) {
+			lateCount++
+		}
+	}
+	return lateCount >= slowCommitCount
 }
 
 // outlook is what the evidence of presence says about the current round. It costs time linear in the validators, and is

@@ -152,14 +152,8 @@ func (m *Machine) recordRoundTime() {
 	limit, proposedAt := 2*m.config.Timeouts.Propose, m.round.proposedAt.at
 	updateAverage(&m.roundTime, min(m.now-proposedAt, limit))
 	if !m.round.hasBody {
-		updateAverage(&m.proposalTime, min(m.getProposalDelay(), m.getSilenceTimeout(), limit))
+		updateAverage(&m.proposalTime, min(m.round.proposalDelay, m.getSilenceTimeout(), limit))
 	}
-}
-
-// getProposalDelay omits the proposer's wait for precommits.
-func (m *Machine) getProposalDelay() time.Duration {
-	proposedAt := m.round.proposedAt.at
-	return proposedAt - max(m.getDueTime(), min(m.getExpectedProposalTime(), proposedAt))
 }
 
 // updateAverage follows an increase faster than a decrease.

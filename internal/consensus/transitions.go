@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -16,6 +17,9 @@ type decision struct {
 	finished voterSet
 	// extendedAt is when finished last grew.
 	extendedAt time.Duration
+	// late lists those that finished after lateAt, when waiting for them could lengthen the block interval.
+	late   chain.Bitmap
+	lateAt time.Duration
 	// acceptsLatePrecommits is set if the node's keys should still sign the commit.
 	acceptsLatePrecommits bool
 	// lastCommit is that of the height below, which every sign request carries.
@@ -23,13 +27,19 @@ type decision struct {
 }
 
 func (m *Machine) newDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) *decision {
-	decided := &decision{commit: commit, validators: validators, decidedAt: m.now}
+	decided := &decision{commit: commit, validators: validators, decidedAt: m.now, lateAt: math.MaxInt64}
 	decided.addLateVotes(commit, m.now)
 	return decided
 }
 
 func (d *decision) addLateVotes(group *chain.VoteGroup, now time.Duration) {
-	if group.Round == d.commit.Round && group.Step >= chain.StepPrecommit && d.finished.add(d.validators, group.Signers) {
+	if group.Round != d.commit.Round || group.Step < chain.StepPrecommit {
+		return
+	}
+	if now > d.lateAt {
+		d.late.Merge(group.Signers.Without(d.finished.members))
+	}
+	if d.finished.add(d.validators, group.Signers) {
 		d.extendedAt = now
 	}
 }
@@ -49,6 +59,9 @@ func (m *Machine) recordDecision(commit *chain.VoteGroup) {
 	height := &m.height
 	height.decision = m.newDecision(commit, height.validators)
 	height.decision.acceptsLatePrecommits, height.decision.lastCommit = true, m.getLastCommit()
+	if proposedAt := m.round.proposedAt; proposedAt.isSet && m.config.SeesAllPrecommits {
+		height.decision.lateAt = max(proposedAt.at+height.schedule.interval, m.now+m.config.Timeouts.LatePrecommit)
+	}
 	height.decision.finished.add(height.validators, m.getRoundVotes(commit.Round).precommitOrSkip.members)
 }
 
