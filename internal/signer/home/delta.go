@@ -6,6 +6,9 @@ import (
 	"errors"
 	"maps"
 	"reflect"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -18,24 +21,44 @@ const minDeltaEntryCount = 128
 // ErrNeedsRegistry means that the receiver of a delta has other entries than its sender assumed.
 var ErrNeedsRegistry = errors.New("the whole registry is needed")
 
+// encodedRegistry is the JSON of a registry.
+type encodedRegistry struct {
+	text   []byte
+	digest chain.Hash
+}
+
+// encodings has the results of encodeRegistry. Every exchange with a replica or a peer needs the same one or two.
+var encodings, _ = lru.New[*registry.Registry, func() encodedRegistry](2) // It fails only for a size below 1.
+
+func encodeRegistry(contents *registry.Registry) encodedRegistry {
+	encode := sync.OnceValue(func() encodedRegistry {
+		text := protocol.EncodeJSON(contents)
+		return encodedRegistry{text, sha256.Sum256(text)}
+	})
+	if cached, found, _ := encodings.PeekOrAdd(contents, encode); found {
+		return cached()
+	}
+	return encode()
+}
+
 // NewDelta returns the update without the keys and credentials of base, which the receiver probably has. It returns
 // the update itself if that is small, or if ExpandDelta could not restore it from base.
 func (u Update) NewDelta(base *registry.Registry) Update {
 	if u.Registry == nil || len(u.Registry.Keys)+len(u.Registry.Credentials) < minDeltaEntryCount {
 		return u
 	}
-	delta, encoded := *u.Registry, protocol.EncodeJSON(u.Registry)
+	delta, encoded := *u.Registry, encodeRegistry(u.Registry)
 	var hasKeys, hasCredentials bool
 	delta.Keys, hasKeys = subtractEntries(delta.Keys, base.Keys)
 	delta.Credentials, hasCredentials = subtractEntries(delta.Credentials, base.Credentials)
-	if !hasKeys || !hasCredentials || u.Signed != nil && !bytes.Equal(u.Signed.Content, encoded) {
+	if !hasKeys || !hasCredentials || u.Signed != nil && !bytes.Equal(u.Signed.Content, encoded.text) {
 		return u
 	}
 	if u.Signed != nil {
 		u.Signed = new(*u.Signed)
 		u.Signed.Content = nil
 	}
-	u.Registry, u.Digest = &delta, sha256.Sum256(encoded)
+	u.Registry, u.Digest = &delta, encoded.digest
 	return u
 }
 
@@ -48,20 +71,24 @@ func (u Update) ExpandDelta(base *registry.Registry) (Update, error) {
 	if !u.IsDelta() || u.Registry == nil {
 		return u, nil
 	}
-	whole := *u.Registry
+	whole := new(*u.Registry)
 	whole.Keys, whole.Credentials = addEntries(base.Keys, whole.Keys), addEntries(base.Credentials, whole.Credentials)
-	encoded := protocol.EncodeJSON(&whole)
-	if sha256.Sum256(encoded) != u.Digest {
+	// Most deltas are empty, and DeepEqual does not visit a map that both share.
+	if reflect.DeepEqual(whole, base) {
+		whole = base
+	}
+	encoded := encodeRegistry(whole)
+	if encoded.digest != u.Digest {
 		return Update{}, ErrNeedsRegistry
 	}
 	if u.Signed != nil {
 		u.Signed = new(*u.Signed)
-		u.Signed.Content = encoded
-		if whole.Validate() == nil {
-			decodedRegistries.Add(u.Digest, &whole)
+		u.Signed.Content = encoded.text
+		if whole == base || whole.Validate() == nil {
+			decodedRegistries.Add(u.Digest, whole)
 		}
 	}
-	u.Registry, u.Digest = &whole, chain.Hash{}
+	u.Registry, u.Digest = whole, chain.Hash{}
 	return u, nil
 }
 
@@ -79,6 +106,9 @@ func (h *Home) GetDeltaBase(replica string) *registry.Registry {
 
 // subtractEntries returns the entries that base lacks or has otherwise, and whether entries has every index of base.
 func subtractEntries[Index comparable, Entry any](entries, base map[Index]Entry) (map[Index]Entry, bool) {
+	if reflect.DeepEqual(entries, base) {
+		return nil, true
+	}
 	changed, commonCount := map[Index]Entry{}, 0
 	for index, entry := range entries {
 		known, found := base[index]

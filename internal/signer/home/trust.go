@@ -2,7 +2,6 @@ package home
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +9,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -54,9 +52,9 @@ func (h *Home) CheckCertificate(subject pki.Subject) error {
 // SignUpdate lets a witness relay the registry of update.
 func (h *Home) SignUpdate(update Update) Update {
 	if h.HoldsKeys() {
-		author := h.GetCredential()
-		update.Signed = author.SignDocument(protocol.EncodeJSON(update.Registry))
-		decodedRegistries.Add(sha256.Sum256(update.Signed.Content), update.Registry)
+		encoded := encodeRegistry(update.Registry)
+		update.Signed = h.GetCredential().SignDocument(encoded.text)
+		decodedRegistries.Add(encoded.digest, update.Registry)
 	}
 	return update
 }

@@ -63,8 +63,10 @@ func (h *Home) ListMissingKeys() []chain.PublicKey {
 		return nil
 	}
 	var missing []chain.PublicKey
-	for publicKey := range h.GetRegistry().ListPublicKeys() {
-		if !h.hasKey(publicKey) {
+	// Merge stores keys before their entries, so this order reports no key that has just arrived.
+	registered, stored := h.GetRegistry().ListPublicKeys(), keystore.ListKeyNames(h.Join(KeyDirectory))
+	for publicKey := range registered {
+		if _, isUnreadable := h.unreadableKeys.Load(publicKey); isUnreadable || !stored[getStoredName(publicKey)] {
 			missing = append(missing, publicKey)
 		}
 	}
@@ -88,13 +90,17 @@ func (h *Home) Merge(update Update) (bool, error) {
 		return false, err
 	}
 	current := h.GetRegistry()
-	_, wasReloaded := previous.Merge(current)
-	merged, hasNewEntries := current.Merge(update.Registry)
-	err = errors.Join(
-		current.Cluster.CheckSameRoles(update.Registry.Cluster),
-		update.Registry.Validate(),
-		merged.Validate(),
-	)
+	wasReloaded, merged, hasNewEntries := !previous.Contains(current), current, false
+	// Most exchanges change nothing. The same pointer then keeps its cached encoding.
+	if current.Version != registry.FormatVersion || !current.Contains(update.Registry) {
+		merged, hasNewEntries = current.Merge(update.Registry)
+	}
+	err = current.Cluster.CheckSameRoles(update.Registry.Cluster)
+	for _, contents := range []*registry.Registry{update.Registry, merged} {
+		if contents != current {
+			err = errors.Join(err, contents.Validate())
+		}
+	}
 	if err != nil {
 		return wasReloaded, err
 	}

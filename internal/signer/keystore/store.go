@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -211,6 +212,19 @@ func (s *Store) getKeyPath(name string) (string, error) {
 		)
 	}
 	return filepath.Join(s.directory, name+KeyFileSuffix), nil
+}
+
+// ListKeyNames is HasKey for all keys. An unreadable directory has none.
+func ListKeyNames(directory string) map[string]bool {
+	entries, _ := os.ReadDir(directory)
+	names := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		name, isKey := strings.CutSuffix(entry.Name(), KeyFileSuffix)
+		if isKey && (entry.Type().IsRegular() || HasKey(directory, name)) {
+			names[name] = true
+		}
+	}
+	return names
 }
 
 // HasKey reports whether the store in directory has a key called name, without unlocking it.

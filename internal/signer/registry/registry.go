@@ -155,6 +155,9 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 
 // Contains reports whether r has every entry of other, or a later version of it.
 func (r *Registry) Contains(other *Registry) bool {
+	if r == other {
+		return true
+	}
 	_, changed := r.Merge(other)
 	return !changed
 }
