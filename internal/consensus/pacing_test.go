@@ -276,3 +276,21 @@ func TestSignerThatIsLateInFailoverStaysInEveryCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestProposersThatFailTogetherCostOneTimeout(t *testing.T) {
+	node := newTestNodeWithConfig(t, 6, RolePrimary, 1, 1, 1, 1, 1, 1, 1)
+	node.machine.config.SeesAllPrecommits = true
+	node.commitHeight(0, 1, 2, 3, 4, 5, 6)
+	survivors := []int{0, 1, 4, 5, 6}
+	node.commitHeight(survivors...)
+	require.Equal(t, []int{2, 3}, []int{node.validators.ProposerAt(0), node.validators.ProposerAt(1)})
+	node.advanceClock(time.Second)
+	node.requireNoRequest()
+	node.advanceClock(2 * timeouts.Propose)
+	node.takeRequest(0, chain.StepPrevote, nilBlock)
+	for _, step := range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
+		node.receiveVotes(0, step, nilBlock, survivors...)
+	}
+	node.takeRequest(0, chain.StepPrecommit, nilBlock)
+	node.takeRequest(1, chain.StepPrevote, nilBlock)
+}

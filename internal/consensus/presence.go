@@ -155,7 +155,7 @@ func (m *Machine) isProposerAbsent() bool {
 		return false
 	case presence.reachable != nil && !presence.reachable.Has(proposer):
 		return true
-	case m.hasProposerStoppedVoting(proposer):
+	case m.hasProposerStoppedVoting(proposer), m.hasProposerMissedLastCommit(proposer):
 		return true
 	default:
 		return presence.hasRecorded && !presence.recorded.Has(proposer) && !presence.lastVoters.Has(proposer) &&
@@ -171,6 +171,14 @@ func (m *Machine) hasProposerStoppedVoting(proposer int) bool {
 	return height.presence.reachable != nil && height.silentRoundCount > freeSilentRounds &&
 		m.round.number < maxNonVoterRounds && earlier != nil && earlier.hasQuorumOfAnyVotes() &&
 		!earlier.anyVote.members.Has(proposer) && !m.hasVotedRecently(proposer)
+}
+
+// hasProposerMissedLastCommit reports whether a proposer has sent neither its precommit of the previous height nor any
+// vote since, although a round has timed out. Validators that fail together may have consecutive turns.
+func (m *Machine) hasProposerMissedLastCommit(proposer int) bool {
+	return m.config.SeesAllPrecommits && m.previous != nil && m.height.timedOutRoundCount > 0 &&
+		m.round.number < maxNonVoterRounds && !m.height.presence.voters.Has(proposer) &&
+		!m.listFinishedValidators().Has(proposer)
 }
 
 func (m *Machine) hasVotedRecently(index int) bool {
