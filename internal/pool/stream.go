@@ -41,6 +41,14 @@ type receivedEntry struct {
 	incarnation []uint64
 }
 
+// copyTransactions keeps a waiting entry from retaining its batch.
+func (r *receivedEntry) copyTransactions() {
+	r.transactions, r.hashes = slices.Clone(r.transactions), slices.Clone(r.hashes)
+	for index, transaction := range r.transactions {
+		r.transactions[index] = slices.Clone(transaction)
+	}
+}
+
 // streamPool is the policy for a plain ABCI application. Its items are in order of release, in which the application
 // checks them and blocks take them.
 //
@@ -112,7 +120,11 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 	if !entry.Settled.IsZero() {
 		released = s.receiver.MarkReleased(nil, entry.Settled, s.clock)
 	}
-	if _, isRepeated := s.receiver.GetReleaseHeight(entry.ID); !isRepeated && !s.isFull() && s.removeCommitted(&received) {
+	// A released entry is not skipped, since a faulty node can name any as settled.
+	if !s.isFull() && s.removeCommitted(&received) {
+		if _, isReleased := s.receiver.GetReleaseHeight(entry.Previous); !isReleased && !entry.Previous.IsZero() {
+			received.copyTransactions()
+		}
 		link := stream.Link{ID: entry.ID, Previous: entry.Previous}
 		released = s.receiver.Add(released, link, received, len(entry.Encoded), s.clock)
 	}

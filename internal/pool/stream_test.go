@@ -93,6 +93,15 @@ func TestJoiningNodeProposesOnceWhatItMissedHasCommitted(t *testing.T) {
 	joiner.requireReap("b", "c")
 }
 
+func TestFalseSettledLinkHidesNoEntry(t *testing.T) {
+	origin, _ := openPlainNode(t)
+	node, _ := openPlainNode(t)
+	entries := origin.acceptAll("a")
+	node.deliverEntries(toLaneEntries(stream.Entry{Settled: entries[0].ID, Transactions: toBytes("faulty")})...)
+	node.deliverEntries(entries...)
+	node.requireReap("faulty", "a")
+}
+
 func TestCommittedTransactionIsNeverPendingAgain(t *testing.T) {
 	origin, _ := openPlainNode(t)
 	node, _ := openPlainNode(t)
