@@ -43,6 +43,10 @@ func newGenesisCommand() *cobra.Command {
 		}
 		genesis := chain.NewGenesis(*chainID, time.Now().UTC().Truncate(time.Second))
 		genesis.Params = node.NewChainParams()
+		existing, readErr := node.ReadGenesis(arguments[0])
+		if readErr == nil {
+			genesis.Time = existing.Time
+		}
 		appState := app.NewGenesisState()
 		for _, text := range *validators {
 			validator, description, err := parseGenesisValidator(text)
@@ -67,11 +71,20 @@ func newGenesisCommand() *cobra.Command {
 				return err
 			}
 		}
+		if readErr == nil && isSameGenesis(existing, genesis) {
+			return nil
+		}
 		return writeNewGenesis(arguments[0], genesis)
 	}
 	command := &cobra.Command{Use: "genesis", Short: "Create the genesis file of a new chain", Example: example}
 	command.AddCommand(create, newGenesisExportCommand())
 	return command
+}
+
+func isSameGenesis(first, second *chain.Genesis) bool {
+	firstHash, firstErr := first.Hash()
+	secondHash, secondErr := second.Hash()
+	return errors.Join(firstErr, secondErr) == nil && firstHash == secondHash
 }
 
 // applyGenesisEntries runs genesis and then entries in the built-in application, in memory, so that a genesis file

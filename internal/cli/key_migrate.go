@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -83,6 +85,7 @@ func setKeyMoveAction(
 			outcome, err = "signs for", move(ctx, source, target, options)
 		}
 		if err == nil {
+			printMissingStaff(command, source, target)
 			keyCount := source.CountMovedKeys(options) - unusedCount
 			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name,
 				outcome, keyCount, source.GetRegistry().Cluster.Name)
@@ -105,6 +108,16 @@ func setKeyMoveAction(
 	}
 	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "give up after this long")
+}
+
+func printMissingStaff(command *cobra.Command, source, target *admin.Admin) {
+	for _, role := range []pki.Role{pki.RoleObserver, pki.RoleAdmin} {
+		if names := source.ListMissingStaff(target, role); len(names) > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "The %s homes of %s do not work with cluster %s. "+
+				"Issue them again there, with `haltsafe signer credential %[1]s`.\n",
+				role, strings.Join(names, ", "), target.GetRegistry().Cluster.Name)
+		}
+	}
 }
 
 func installTargetCredentials(

@@ -136,6 +136,10 @@ func newSignerInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if admin.HasCluster(directory, spec) {
+			fmt.Fprintf(command.OutOrStdout(), "%s already has this cluster, so nothing was changed.\n", directory)
+			return nil
+		}
 		cluster, err := admin.InitCluster(directory, spec, newSignerOptions(true))
 		if err != nil {
 			return err

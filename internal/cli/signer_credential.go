@@ -31,7 +31,7 @@ func newSignerCredentialCommand() *cobra.Command {
 func newCredentialIssueCommand() *cobra.Command {
 	var keys []string
 	var nodeHome string
-	var hasAllKeys, isAdding bool
+	var hasAllKeys, isAdding, keepsCurrent bool
 	command := &cobra.Command{
 		Use:   "issue NODE[=KEY,...]...",
 		Short: "Let Haltsafe nodes use a set of keys each",
@@ -67,13 +67,23 @@ func newCredentialIssueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return installNodeCredentials(command, cluster, nodes, func(node string) string {
-			return strings.ReplaceAll(nodeHome, namePlaceholder, node)
-		})
+		getNodeHome := func(node string) string { return strings.ReplaceAll(nodeHome, namePlaceholder, node) }
+		if keepsCurrent {
+			if nodes, err = cluster.OmitCurrentNodes(command.Context(), nodes, getNodeHome); err != nil {
+				return err
+			}
+			if len(nodes) == 0 {
+				fmt.Fprintln(command.OutOrStdout(), "Every node has a valid credential for its keys, so nothing was changed.")
+				return nil
+			}
+		}
+		return installNodeCredentials(command, cluster, nodes, getNodeHome)
 	})
 	command.Flags().StringSliceVar(&keys, "key", nil, "names of the keys, for each NODE without =KEY")
 	command.Flags().BoolVar(&hasAllKeys, "all-keys", false, "like --key with every Haltsafe key that the cluster has now")
 	command.Flags().BoolVar(&isAdding, "add", false, "also keep the keys of each node's latest credential")
+	command.Flags().BoolVar(&keepsCurrent, "if-needed", false,
+		"skip a node whose file is valid, and has exactly its keys and the replicas' addresses")
 	command.MarkFlagsMutuallyExclusive("key", "all-keys")
 	addRequiredFlag(command, &nodeHome, "node-home", "home directory of the node")
 	return command

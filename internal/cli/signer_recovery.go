@@ -7,6 +7,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
 )
 
 func newSignerReplaceCommand() *cobra.Command {
@@ -30,11 +31,25 @@ func newSignerReplaceCommand() *cobra.Command {
 			"Move %s to the new machine, and run there:\n  haltsafe signer start --home %[1]s\n",
 			output,
 		)
-		return nil
+		return printMetricsAddress(command, output)
 	})
+	command.Flags().StringVar(&spec.MetricsListen, "metrics-listen", "",
+		"metrics address of the successor (default: the last that this admin home has seen, on the new host)")
 	addRequiredFlag(command, &output, "output", "directory for the new home")
 	command.Flags().StringVar(&spec.Address, "address", "", "HOST:PORT of the successor (default: unchanged)")
 	return command
+}
+
+func printMetricsAddress(command *cobra.Command, homePath string) error {
+	replicaHome, err := home.Open(homePath, nil)
+	if err != nil {
+		return err
+	}
+	config, err := replicaHome.ReadConfig()
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "Its metrics_listen is %q.\n", config.MetricsListen)
+	}
+	return err
 }
 
 func newSignerRecoverCommand() *cobra.Command {

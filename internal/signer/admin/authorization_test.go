@@ -130,7 +130,11 @@ func TestInterruptedCommandsCanBeRepeated(t *testing.T) {
 	keys, err := admin.GenerateKeys(t.Context(), specs)
 	require.NoError(t, err)
 	require.Equal(t, key.PublicKey, keys[0].PublicKey)
-	_, err = admin.GenerateKeys(t.Context(), specs)
+	before := admin.GetRegistry().Keys[key.ID()]
+	keys, err = admin.GenerateKeys(t.Context(), specs)
+	require.NoError(t, err)
+	require.Equal(t, []registry.Key{before, before}, append(keys, admin.GetRegistry().Keys[key.ID()]))
+	_, err = admin.GenerateKeys(t.Context(), []KeySpec{{Name: key.Name, ChainID: "other"}})
 	require.ErrorContains(t, err, "already has a key")
 
 	path := t.TempDir()

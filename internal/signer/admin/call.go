@@ -287,7 +287,9 @@ func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection key
 		}
 		if a.home.GetCredential().Subject.Role == pki.RoleAdmin {
 			// A home that cannot store this cannot store a change either.
-			_ = a.home.RecordLocation(a.GetRegistry().Cluster.Members[index].Name, response.Status.Location)
+			name := a.GetRegistry().Cluster.Members[index].Name
+			_ = a.home.RecordLocation(name, response.Status.Location)
+			_ = a.home.RecordMetricsAddress(name, response.Status.MetricsListen)
 		}
 		return *response.Update, nil
 	})

@@ -3,7 +3,10 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -58,4 +61,53 @@ func isHomeOf(path string, subject pki.Subject, contents *registry.Registry) boo
 	own := existing.GetCredential().Subject
 	return own.Role == subject.Role && own.Name == subject.Name &&
 		existing.GetRegistry().Cluster.ID == contents.Cluster.ID && contents.CheckCertificate(own) == nil
+}
+
+// OmitCurrentNodes returns nodes without those whose home has a credential that a new one would only replace.
+func (a *Admin) OmitCurrentNodes(
+	ctx context.Context, nodes []NodeSpec, getNodeHome func(node string) string,
+) ([]NodeSpec, error) {
+	// Another home may have revoked a credential.
+	a.synchronize(ctx, noKeys)
+	contents := a.GetRegistry()
+	groups, err := groupNodeKeys(contents, nodes)
+	isCurrent := map[string]bool{}
+	for _, node := range groups {
+		path := client.CredentialPath(getNodeHome(node.name), contents.Cluster.Name)
+		isCurrent[node.name] = node.hasCredential(path, contents)
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(node NodeSpec) bool { return isCurrent[node.Name] }), err
+}
+
+func (n nodeKeys) hasCredential(path string, contents *registry.Registry) bool {
+	credential, err := client.ReadCredential(path)
+	if err != nil || !slices.Equal(credential.Replicas, contents.Cluster.ListEndpoints()) {
+		return false
+	}
+	certificate, err := credential.ParseCertificate()
+	if err != nil {
+		return false
+	}
+	subject, hasKey := certificate.Subject, map[chain.PublicKey]bool{}
+	for _, publicKey := range subject.Keys {
+		hasKey[publicKey] = true
+	}
+	lacksKey := func(key registry.Key) bool { return !hasKey[key.PublicKey] || key.ChainID != subject.ChainID }
+	return subject.Name == n.name && len(subject.Keys) == len(n.keys) && !slices.ContainsFunc(n.keys, lacksKey) &&
+		contents.CheckCertificate(subject) == nil
+}
+
+// ListMissingStaff returns the sorted names of this cluster's valid homes with role that target has none for.
+func (a *Admin) ListMissingStaff(target *Admin, role pki.Role) []string {
+	listNames := func(contents *registry.Registry) (names []string) {
+		for _, credential := range contents.Credentials {
+			if credential.Role == role && !credential.Revoked {
+				names = append(names, credential.Name)
+			}
+		}
+		slices.Sort(names)
+		return slices.Compact(names)
+	}
+	present := listNames(target.GetRegistry())
+	return slices.DeleteFunc(listNames(a.GetRegistry()), func(name string) bool { return slices.Contains(present, name) })
 }

@@ -60,7 +60,8 @@ func InitCluster(directory string, spec ClusterSpec, options Options) (*Admin, e
 	}
 	for _, subject := range subjects {
 		if err := home.CheckEmpty(filepath.Join(directory, subject.Name)); err != nil {
-			return nil, fmt.Errorf("%w: `signer init` only creates a new cluster", err)
+			return nil, fmt.Errorf("%w: `signer init` only creates a new cluster, or accepts one with the same name, "+
+				"operator and replicas", err)
 		}
 	}
 	contents := &change{Registry: (&registry.Registry{Cluster: cluster}).NewChange()}
@@ -97,10 +98,26 @@ func InitCluster(directory string, spec ClusterSpec, options Options) (*Admin, e
 			return nil, err
 		}
 	}
-	for _, created := range homes {
-		err = errors.Join(err, created.Complete())
+	// HasCluster takes the admin home as the sign that all are complete.
+	for _, created := range slices.Backward(homes) {
+		if err := created.Complete(); err != nil {
+			return nil, err
+		}
 	}
-	return admin, err
+	return admin, nil
+}
+
+// HasCluster reports whether directory has the admin home of a cluster that matches spec. The homes of its replicas
+// may have moved to their machines.
+func HasCluster(directory string, spec ClusterSpec) bool {
+	adminHome, err := home.Open(filepath.Join(directory, DirectoryName), nil)
+	if err != nil {
+		return false
+	}
+	cluster := adminHome.GetRegistry().Cluster
+	expected, err := addMembers(registry.Cluster{Name: cluster.Name, ID: cluster.ID}, spec.Replicas)
+	return err == nil && slices.Equal(cluster.Members, expected.Members) &&
+		cmp.Or(spec.Name, cluster.Name) == cluster.Name && cmp.Or(spec.Operator, cluster.Operator) == cluster.Operator
 }
 
 func newCluster(spec ClusterSpec, entropy io.Reader) (registry.Cluster, error) {

@@ -25,7 +25,7 @@ func (s KeySpec) newKey(publicKey chain.PublicKey) registry.Key {
 }
 
 // GenerateKeys creates keys that are known never to have signed. The cluster may be running, or
-// stopped beside the admin home. After an interruption, a repetition returns the keys that were already drawn.
+// stopped beside the admin home. A repetition returns the keys that the cluster already has under those names.
 func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.Key, error) {
 	var keys []registry.Key
 	err := a.applyChange(ctx, func(current *registry.Registry, next *change) error {
@@ -35,13 +35,13 @@ func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.K
 		}
 		for _, spec := range specs {
 			key, exists := keysByName[spec.Name]
-			if exists && (spec != KeySpec{key.Name, key.ChainID, key.Stock} || !key.Generating) {
-				return fmt.Errorf("cluster %q already has a key %q: if an interrupted run has drawn it, it is ready, and "+
-					"`haltsafe key list` shows it", current.Cluster.Name, spec.Name)
+			if exists && (spec != KeySpec{key.Name, key.ChainID, key.Stock} || key.Export != nil) {
+				return fmt.Errorf("cluster %q already has a key %q, which is for another chain or kind of chain, has left, "+
+					"or is named twice", current.Cluster.Name, spec.Name)
 			}
-			if exists {
+			if exists && key.Generating {
 				next.resumedKeys = append(next.resumedKeys, key.ToProtocol())
-			} else {
+			} else if !exists {
 				seed := make([]byte, ed25519.SeedSize)
 				if _, err := io.ReadFull(a.entropy, seed); err != nil {
 					return fmt.Errorf("draw key %q: %w", spec.Name, err)
@@ -61,8 +61,13 @@ func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.K
 	if err != nil {
 		return nil, err
 	}
+	if !slices.ContainsFunc(keys, func(key registry.Key) bool { return key.Generating }) {
+		return keys, nil
+	}
 	// Until the third replica has its peer proof, a failure of either other one would end a stock key's first lease.
-	stockKeys := slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool { return !key.Stock })
+	stockKeys := slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool {
+		return !key.Stock || !key.Generating
+	})
 	a.waitForKeys(ctx, stockKeys, func(statuses []*protocol.KeyStatus) bool {
 		return !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
 			return status.LiveMembers < len(statuses) || !status.Lease.IsEpochDurable
@@ -70,8 +75,10 @@ func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.K
 	})
 	return keys, a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		for index := range keys {
-			keys[index].Generating = false
-			next.setKey(current, keys[index])
+			if keys[index].Generating {
+				keys[index].Generating = false
+				next.setKey(current, keys[index])
+			}
 		}
 		return nil
 	})

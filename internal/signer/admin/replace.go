@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,6 +62,7 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 	if err != nil {
 		return err
 	}
+	spec.MetricsListen = cmp.Or(spec.MetricsListen, a.inheritMetricsAddress(spec))
 	replicaHome, err := a.createReplicaHome(next, spec, path)
 	if err == nil {
 		err = a.confirmLock(ctx, next)
@@ -82,6 +84,24 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 	marker := protocol.EncodeJSON(undeliveredReplacement{replicaHome.GetCredential().Subject.Serial, absolutePath})
 	markerErr := configfile.WriteServiceFile(a.getUndeliveredPath(spec.Name), marker, 0o600)
 	return fmt.Errorf("%s can be started, but %w", path, errors.Join(deliveryErr, markerErr))
+}
+
+// inheritMetricsAddress returns the one that this home has last seen the replica use. If that was on the host of the
+// replica's address, it follows a change of that host.
+func (a *Admin) inheritMetricsAddress(spec ReplicaSpec) string {
+	address, cluster := a.home.ReadMetricsAddress(spec.Name), a.GetRegistry().Cluster
+	host, port, err := net.SplitHostPort(address)
+	index, findErr := cluster.FindMember(spec.Name)
+	if err != nil || findErr != nil {
+		return ""
+	}
+	// Both addresses have passed Cluster.Validate.
+	formerHost, _, _ := net.SplitHostPort(cluster.Members[index].Address)
+	nextHost, _, _ := net.SplitHostPort(spec.Address)
+	if host == formerHost {
+		host = cmp.Or(nextHost, host)
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // isUndelivered reports whether ReplaceReplica with these arguments has written the current successor, and then failed.

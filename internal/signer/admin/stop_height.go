@@ -29,7 +29,7 @@ func (a *Admin) SetStopHeight(ctx context.Context, names []string, stop protocol
 			}
 		}
 		// A stopped key holder could sign before it has learned the entry, and one of release 0.3.0 would never learn it.
-		if err := status.replies.joinErrors(); err != nil && !stop.IsLifted {
+		if err := status.replies.joinErrors(); err != nil && stop.Height > 0 {
 			return fmt.Errorf("a stop height needs every replica, so start or replace it: %w", err)
 		}
 		return errors.Join(a.checkUpgraded(status.replies, "know stop heights"),

@@ -84,6 +84,8 @@ type ReplicaStatus struct {
 	ControlVersion int `json:"control_version,omitempty"`
 	// Location is the host name and the path of the replica's home.
 	Location string `json:"location,omitempty"`
+	// MetricsListen is the address of the replica's HTTP server, or empty.
+	MetricsListen string `json:"metrics_listen,omitempty"`
 	// Serial and TLSKey are those of the replica's certificate.
 	Serial string          `json:"serial"`
 	TLSKey chain.PublicKey `json:"tls_key"`

@@ -37,3 +37,19 @@ func (h *Home) RecordLocation(name, location string) error {
 	}
 	return configfile.WriteFile(h.Join(deployedMarker), nil, 0o644)
 }
+
+func (h *Home) getMetricsPath(replica string) string { return h.Join("config/.metrics-" + replica) }
+
+// ReadMetricsAddress returns the last argument of RecordMetricsAddress for replica, or "".
+func (h *Home) ReadMetricsAddress(replica string) string {
+	address, _ := os.ReadFile(h.getMetricsPath(replica))
+	return string(address)
+}
+
+// RecordMetricsAddress keeps the address that a running replica has reported, for its successor.
+func (h *Home) RecordMetricsAddress(replica, address string) error {
+	if address == h.ReadMetricsAddress(replica) {
+		return nil
+	}
+	return configfile.WriteServiceFile(h.getMetricsPath(replica), []byte(address), 0o600)
+}

@@ -35,7 +35,7 @@ func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 		RestoreEvidence: s.restoreEvidence, PendingWrite: s.log.getPendingWrite(),
 		TLSKey:     s.home.GetCredential().Subject.TLSKey,
 		WriteError: cmp.Or(s.registryResult.getError(), s.journalResult.getError()),
-		Location:   s.location, ControlVersion: control.Version,
+		Location:   s.location, ControlVersion: control.Version, MetricsListen: s.settings.MetricsListen,
 		Attachments: s.privval.GetStatus(),
 		SyncLatency: s.metrics.syncLatency.summarize(), SignLatency: s.metrics.signLatency.summarize(),
 	}
