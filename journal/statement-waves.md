@@ -70,3 +70,7 @@ The models in `spec/` and the simulator assume only that a challenge and its vet
 - The relays let a congested primary hand its proposals to its standby. The mesh has no congestion flag, so the configured roles always apply.
 - `bare-quorum-slow-links.json` resumes after 24 to 26 s in virtual time, against a goal of 15. Over its round trips of 1.2 s, a wiped node needs 5.7 s to catch up, the halt proof
   6.5 s more, each of three skipped rounds 2.8 s, and the round that commits 5.3 s. Only skipping several rounds with one signature could come close.
+- `congested-bare-quorum.json` needs four nodes whose links of 4 Mbit/s cannot carry the load. They fell 20 blocks behind, and were still behind 32 s into the halt. Up to 512 KiB of batches
+  waited at each of 20 peers, and delayed the statuses by 25 s, so the nodes did not learn that they were behind and kept following lanes. Closing a peer's window for batches
+  while they queue gave one failure at 32 s and two resumptions within 30 s; also taking the height from statements gave 27.1, 27.2, 28.5 and 30.7 s. The relays need 11 to 20 s.
+  What is left is the 4 MB that peers send before their windows close. A slow start of each window would bound that, and was not tried.

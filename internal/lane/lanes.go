@@ -43,6 +43,10 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 	return l
 }
 
+// SetProvenHeight reports a height that the network has committed. On a full link, the statuses that would show it wait
+// behind batches.
+func (l *Lanes) SetProvenHeight(height int64) { l.table.provenHeight = height }
+
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
 	l.table.updatePause()

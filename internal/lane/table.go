@@ -73,7 +73,8 @@ type laneTable struct {
 	ignoredUntil map[batch.LaneID]time.Duration
 	bannedUntil  map[chain.Address]time.Duration
 	// isPaused is set while the node is behind.
-	isPaused bool
+	isPaused     bool
+	provenHeight int64
 }
 
 func (t *laneTable) findView(lane batch.LaneID) *laneView {
@@ -185,7 +186,7 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 }
 
 func (t *laneTable) updatePause() {
-	blockCount := t.sites.estimatePeerHeight() - t.capacity.commit.Height
+	blockCount := max(t.sites.estimatePeerHeight(), t.provenHeight) - t.capacity.commit.Height
 	if t.isPaused = blockCount > maxCatchUpLag || t.isPaused && blockCount > 1; t.isPaused {
 		for _, view := range t.views {
 			t.transport.DropLane(view.Lane)

@@ -98,6 +98,22 @@ func TestUrgentMessageOvertakesQueuedData(t *testing.T) {
 	}
 }
 
+func TestBulkWindowShrinksWhileDataQueues(t *testing.T) {
+	network, sender, receiver := connectPair()
+	sender.Call(func() { sender.sendMessage(0, 64<<10) })
+	if network.RunUntil(2*time.Second, func() bool { return !sender.peer.HasBulkWindow() }) {
+		t.Fatal("a peer that acknowledges promptly has no bulk window")
+	}
+	receiver.SetSilent(true)
+	sender.Call(func() { sender.sendMessage(0, 64<<10) })
+	if network.Run(2 * time.Second); sender.peer.HasBulkWindow() || !sender.peer.HasWindow() {
+		t.Fatal("expected only the bulk window to be closed after 2 s without an acknowledgement")
+	}
+	if receiver.SetSilent(false); !network.RunUntil(time.Second, sender.peer.HasBulkWindow) {
+		t.Fatal("the bulk window stays closed after the acknowledgement")
+	}
+}
+
 func TestCursorStopsAtWindowAndResumes(t *testing.T) {
 	network, sender, receiver := connectPair()
 	receiver.SetSilent(true)

@@ -102,6 +102,9 @@ func (m *Mesh) flushPeer(to *Peer) {
 	m.sendPacket(to, to.urgentOutbox, true)
 	m.sendPacket(to, to.outbox, false)
 	to.outbox, to.urgentOutbox, to.flushAt = nil, nil, Never
+	if to.probeBytes == 0 {
+		to.probeBytes, to.probedAt = to.unacknowledgedBytes, m.now
+	}
 }
 
 func (m *Mesh) sendPacket(to *Peer, packet []byte, isUrgent bool) {
@@ -152,8 +155,8 @@ func (m *Mesh) dispatchPacket(from *Peer, packet []byte) error {
 	if from.unreportedBytes >= reportThresholdBytes {
 		from.flushAt = m.now
 	}
-	hadWindow := from.HasWindow()
-	if from.unacknowledgedBytes -= acknowledgedBytes; !hadWindow && from.HasWindow() {
+	hadWindow, hadBulkWindow := from.HasWindow(), from.HasBulkWindow()
+	if from.acknowledgeBytes(acknowledgedBytes); !hadWindow && from.HasWindow() || !hadBulkWindow && from.HasBulkWindow() {
 		m.notifyProtocols(Protocol.ResumeSending, from)
 	}
 	return nil

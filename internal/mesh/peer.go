@@ -18,6 +18,10 @@ const (
 	// disconnected. The burst covers what a correct peer has queued during a cut that the connection survives.
 	MaxFramesPerSecond = 2000
 	MaxFrameBurst      = 20_000
+	// Data that waits for maxQueueDelay on its way to a peer, beyond the round trip and the peer's status interval,
+	// lowers the window of HasBulkWindow to minWindowBytes.
+	maxQueueDelay  = 500 * time.Millisecond
+	minWindowBytes = 16 << 10
 	// maxSiteRoundTrip separates the peers in this node's site from the others.
 	maxSiteRoundTrip = 4 * time.Millisecond
 	// For settlingTime, RoundTrip can be the duration of a handshake, with up to maxHandshakeNoise of computation.
@@ -48,6 +52,11 @@ type Peer struct {
 	flushAt, statusAt    time.Duration
 	// These count the bytes of framed messages other than statuses.
 	unacknowledgedBytes, unreportedBytes int
+	// probeBytes are those that had been sent at probedAt, and are still unacknowledged. wasProbeLate is of the last
+	// probe that has ended.
+	probeBytes   int
+	probedAt     time.Duration
+	wasProbeLate bool
 }
 
 // IsUsable reports whether the peer is connected, has sent a status, and has not been silent since.
@@ -69,6 +78,23 @@ func (p *Peer) IsProvenRemote() bool { return p.GetProvenRoundTrip() > maxSiteRo
 
 // HasWindow reports whether a cursor may send another message, of any size. Otherwise it waits for ResumeSending.
 func (p *Peer) HasWindow() bool { return !p.isClosed && p.unacknowledgedBytes < WindowBytes }
+
+// HasBulkWindow is HasWindow for a continuous stream. It is also false while data queues at the peer's link or core.
+// Full windows of all its peers would delay their statuses by many seconds, and hide from it that it is behind.
+func (p *Peer) HasBulkWindow() bool {
+	return p.HasWindow() && (p.unacknowledgedBytes < minWindowBytes || !p.wasProbeLate && !p.isProbeLate())
+}
+
+func (p *Peer) isProbeLate() bool {
+	return p.probeBytes > 0 && p.mesh.now-p.probedAt > p.RoundTrip+p.statusInterval+maxQueueDelay
+}
+
+func (p *Peer) acknowledgeBytes(byteCount int) {
+	if p.probeBytes > 0 && byteCount >= p.probeBytes {
+		p.wasProbeLate = p.isProbeLate()
+	}
+	p.unacknowledgedBytes, p.probeBytes = p.unacknowledgedBytes-byteCount, max(p.probeBytes-byteCount, 0)
+}
 
 // GetUnacknowledgedBytes returns the size of the messages that the peer is not known to have handled. Every packet of
 // the peer acknowledges, so the result lags by up to a round trip and a status interval.

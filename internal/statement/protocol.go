@@ -106,6 +106,7 @@ func New(m *mesh.Mesh, feeds *feed.Feeds, directory *identity.Directory, options
 	p.SetOwnStatements(nil)
 	p.Reachability = Reachability{
 		lastSeenTimes: map[chain.Address]time.Duration{}, demandTimes: map[chain.Address]time.Duration{},
+		statedHeights: map[chain.Address]int64{},
 	}
 	feeds.Register(mesh.ProtocolStatements, topic{p})
 	return p

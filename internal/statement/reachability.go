@@ -1,7 +1,9 @@
 package statement
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -19,6 +21,8 @@ type Reachability struct {
 	lastSeenTimes map[chain.Address]time.Duration
 	// demandTimes holds, per validator, the mesh's time at which one of its nodes last stated that it is in demand.
 	demandTimes map[chain.Address]time.Duration
+	// statedHeights holds the highest height that each current validator has stated above the node's own.
+	statedHeights map[chain.Address]int64
 	// waveAge is the age of the last round's nonce on its arrival.
 	waveAge time.Duration
 }
@@ -31,6 +35,7 @@ func (r *Reachability) observeStatement(statement core.Statement, isInDemand boo
 	if statement.CanVote {
 		r.observeValidator(statement.Validator, statement.SignedAfter)
 	}
+	r.statedHeights[statement.Validator] = max(r.statedHeights[statement.Validator], statement.Height)
 	if isInDemand {
 		r.demandTimes[statement.Validator] = arrivedAt
 	}
@@ -46,6 +51,23 @@ func (p *Protocol) IsChainLive() bool {
 		return p.mesh.Now()-arrivedAt > waveLifetime
 	})
 	return !p.isInDemand && !validators.ExceedsOneThird(2*power)
+}
+
+// FindProvenHeight returns the highest height that this node or over a third of the power has committed.
+func (p *Protocol) FindProvenHeight() int64 {
+	state, heights := p.directory.State, p.Reachability.statedHeights
+	maps.DeleteFunc(heights, func(validator chain.Address, height int64) bool {
+		return height <= state.Height || state.Validators.GetPower(validator) == 0
+	})
+	var power int64
+	for _, validator := range slices.SortedFunc(maps.Keys(heights), func(first, second chain.Address) int {
+		return cmp.Compare(heights[second], heights[first])
+	}) {
+		if power += state.Validators.GetPower(validator); state.Validators.ExceedsOneThird(power) {
+			return heights[validator]
+		}
+	}
+	return state.Height
 }
 
 // ObserveCommit records that the signers of commit, who are members of validators, could vote at seenAt.

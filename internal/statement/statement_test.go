@@ -240,6 +240,18 @@ func TestLaggingNodeLearnsOfHaltButNotFromSmallValidators(t *testing.T) {
 	}
 }
 
+func TestProveHeightOfOverOneThird(t *testing.T) {
+	c := newMesh(t, 15, 6, 3)
+	for index, height := range []int64{1000, 1000, 40, 20, 0} {
+		c.nodes[1+index].setStatements(core.Statement{Height: height, CanVote: true})
+	}
+	setDemand(c.nodes[0])
+	c.waitForStatements(3*time.Second, c.nodes[:1], c.nodes)
+	if height := c.nodes[0].FindProvenHeight(); height != 40 {
+		t.Errorf("proven height is %d, expected 40", height)
+	}
+}
+
 func TestProveEveryLeafUnderRoot(t *testing.T) {
 	var leaves []chain.Hash
 	for count := range 41 {

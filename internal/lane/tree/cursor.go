@@ -27,7 +27,7 @@ func (t *Trees) isUplinkBusy() bool { return t.budget.uplinkFreeAt > t.mesh.Now(
 func (t *Trees) sendNextBatch(child *edge) int {
 	followed := child.lane
 	next := followed.findRecord(child.sentTip + 1)
-	if next == nil || !child.peer.HasWindow() || t.isUplinkBusy() {
+	if next == nil || !child.peer.HasBulkWindow() || t.isUplinkBusy() {
 		return 0
 	}
 	child.sentTip, child.isAnswerDue = next.Sequence, false
@@ -67,7 +67,7 @@ func (t *Trees) advanceCursors() {
 		var newest *record
 		for _, followed := range t.lanes {
 			for _, child := range followed.edges {
-				if !child.isChild || !child.peer.HasWindow() {
+				if !child.isChild || !child.peer.HasBulkWindow() {
 					continue
 				}
 				next := followed.findRecord(child.sentTip + 1)

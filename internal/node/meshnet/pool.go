@@ -16,6 +16,7 @@ func (n *Network) OpenPool(options pool.Options, blocks *store.Store) (*pool.Poo
 			lanes := lane.New(n.loop.Mesh, receiver, func(listener batch.Listener) batch.Transport {
 				return tree.New(n.loop.Mesh, listener)
 			})
+			n.onProvenHeight = lanes.SetProvenHeight
 			return &seededLanes{Service: lanes, mesh: n.loop.Mesh, blocks: blocks}
 		},
 		OnBatch: n.blocks.protocol.AddBatch,

@@ -45,6 +45,8 @@ type statements struct {
 	previousPollTime atomic.Int64
 
 	reachabilityTimer *mesh.Timer
+	// onProvenHeight is set by OpenPool.
+	onProvenHeight func(height int64)
 	// heightStartedAt is of platform.ReadBootClock, and zero at the height at which the node has started.
 	heightStartedAt time.Duration
 	hasReported     bool
@@ -90,6 +92,7 @@ func (s *statements) updateReachability(isNewHeight bool) {
 	}
 	s.reachabilityTimer.Reset(reachabilityInterval)
 	s.network.router.protocol.SetChainLive(s.protocol.IsChainLive())
+	s.onProvenHeight(s.protocol.FindProvenHeight())
 	s.previousPollTime.Store(int64(max(s.protocol.GetPreviousPollTime(), s.heightStartedAt)))
 	reachable, isStarting := s.protocol.ListReachable(), s.network.loop.Mesh.Now() < startupDuration
 	isChanged := !bytes.Equal(reachable, *s.reachable.Swap(&reachable)) || !s.hasReported
