@@ -26,7 +26,7 @@ It costs 550 ms or more for each silent proposer after the first, until the time
 host, where about 50 are documented. See also [the halt report after a slow round](bug-halt-report-after-slow-round.md).
 
 That commit is reverted, because it failed that scenario and showed no gain here. The figures below include it. The fault remains: measure the
-commit on real processes, where the fault was seen, before applying it again.
+commit on real processes, where the fault was seen, before applying it again. The mesh has [its own fix](vote-flood.md#the-wait-for-late-precommits).
 
 ## 2. Nil votes for a block that is still arriving
 
