@@ -68,9 +68,34 @@ Two rules came from failures.
 - The first version fetched after 300 ms at the latest, so a node whose lanes lagged by more got its transactions twice. Late batches now postpone the fetch by their
   share of the block. Postponing it for any progress would let one lane hold every block by trickling.
 
+## The cost of a block
+
+A profile of one real process among four validators at 10,000 transfers a second, on a loaded host. Each figure rests on 5 to 25 samples.
+
+| Work per block | ms | Note |
+|---|---|---|
+| Assembly and manifest | 2.4 | One copy, which the store then writes |
+| Decoding | 2 | Mostly reflection for each transaction, since removed |
+| Merkle tree | 3.6 | The transactions' hashes come from the pool. They would take about as long again |
+| The pool's verdicts | 3.6 | In place of about 95 for the signatures. A slow decision asked twice, and now once |
+| Execution; index of nonces | 10; 3 | Virtual time had not charged the index, decoding or encoding, and now does |
+
+The whole path, in virtual time: `peak.json` without its faults, 260 small machines, one run each, with logging added for the stages.
+
+| Commit and seed | Window | Transfers/s; blocks/s | p99, s | Median; busiest core | Blocks of which any node fetched a part |
+|---|---|---|---|---|---|
+| `1a29296d`, 41 | 10 to 25 s | 10,024; 1.00 | 2.67 | 72%; 92% | None |
+| `9b13a4fe`, 7 | 10 to 40 s | 9,944; 1.00 | 2.40 | 71%; 90% | 1 of 30, at 10 nodes |
+
+The seeds differ, so the two rows compare no change. From the start of a block's build, a typical height's median node saw: publication after 80 ms, the recipe
+after 170, the block after 180, its validation after 205, the decision after 490, and the end of execution after 590. The slowest machines publish after up to 290 ms.
+
+A wrong guess: proposals would outrun their freshest batches, and nodes would often wait. The median node lacked no batch at any of these heights.
+
 ## Open
 
 - A lane owner that gives batches only to proposers delays each block by about 400 ms. Proposers could avoid the fresh batches of a lane for which they have waited. That gained 3% in the prototype.
 - A block of literals takes a second at 2 MB, so an application that rewrites everything cannot keep a block a second at that size.
 - Transactions that wait for over 6 heights and 8 s are fetched with their block. The pool still holds them, but a recipe cannot name them.
 - An application that returns more than one transaction per 100 bytes of a block is still cut, since ABCI cannot state a count.
+- Execution starts only after the decision. Starting it at the prevote could save about 70 ms of latency, but the built-in application cannot roll back.
