@@ -1,6 +1,7 @@
 package node
 
 import (
+	"path/filepath"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -30,6 +31,8 @@ func (n *node) newRPCBackend() rpc.Backend {
 		Application:     n.application,
 		Metrics:         n.metrics.registry,
 		Logger:          n.env.Logger,
+		IndexFS:         n.env.FS,
+		IndexDirectory:  filepath.Join(n.home, "data", "event-index"),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,6 +39,9 @@ type Backend struct {
 	Monitor         *monitor.Collector
 	Metrics         prometheus.Gatherer
 	Logger          *slog.Logger
+	// IndexFS and IndexDirectory locate the event index. See Config.IndexEvents.
+	IndexFS        vfs.FS
+	IndexDirectory string
 	// GetTrustProblem, if set, returns why the stored blocks may be false, or an empty string.
 	GetTrustProblem func() string
 }

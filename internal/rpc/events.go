@@ -46,13 +46,24 @@ type eventFilter struct {
 	equalities []abci.EventAttribute
 }
 
-func (s *Server) parseFilter(text string) (*eventFilter, error) {
+func parseQuery(text string) (syntax.Query, error) {
 	if len(text) > maxQueryLength {
 		return nil, fmt.Errorf("maximum query length exceeded: query has %d bytes, limit is %d", len(text), maxQueryLength)
 	}
-	filter := &eventFilter{}
 	conditions, err := syntax.Parse(text)
-	if conditions = slices.DeleteFunc(conditions, filter.extractCondition); err == nil && len(conditions) > 0 {
+	if err != nil {
+		return nil, fmt.Errorf("failed to parse query: %w", err)
+	}
+	return conditions, nil
+}
+
+func (s *Server) parseFilter(text string) (*eventFilter, error) {
+	conditions, err := parseQuery(text)
+	if err != nil {
+		return nil, err
+	}
+	filter := &eventFilter{}
+	if conditions = slices.DeleteFunc(conditions, filter.extractCondition); len(conditions) > 0 {
 		filter.remaining, err = query.Compile(conditions)
 	}
 	if err != nil {

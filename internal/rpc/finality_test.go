@@ -95,7 +95,7 @@ func TestSearchByEventNamesTheAlternative(t *testing.T) {
 	_, blockErr := node.comet.BlockSearch(t.Context(), "slash.burned > 0", nil, nil, "")
 	_, transactionErr := node.comet.TxSearch(t.Context(), "transfer.amount > 0", false, nil, nil, "")
 	for _, err := range []error{blockErr, transactionErr} {
-		require.ErrorContains(t, err, "events are not indexed; read block_results")
+		require.ErrorContains(t, err, "events are not indexed; set rpc.index_events")
 	}
 }
 

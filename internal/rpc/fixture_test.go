@@ -51,7 +51,8 @@ type testNode struct {
 	client   *rpcclient.Client
 	nonce    uint64
 	// stopPeer stops the only peer, which holds the mempool's backups.
-	stopPeer func()
+	stopPeer   func()
+	stopServer func()
 	// beforeCommit, if set, runs when the store and the application show a block that is not committed yet.
 	beforeCommit func()
 	// isCatchingUp leaves the next blocks volatile.
@@ -152,15 +153,20 @@ func startNodeOfChain(
 		}),
 		GetPeers: host.Peers, AddEvidence: node.executor.SubmitEvidence,
 		Store: node.store, Mempool: node.mempool, Application: application, Metrics: registry, Logger: logger,
+		IndexFS: fileSystem, IndexDirectory: "event-index",
 	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	p2ptest.RunInBackground(t, func(ctx context.Context) error { return node.server.Serve(ctx, listener) })
-	node.url = "http://" + listener.Addr().String()
-	node.comet, err = cmthttp.New(node.url, "/websocket")
-	require.NoError(t, err)
-	node.client = rpcclient.New(node.url)
+	node.startServer()
 	return node
+}
+
+func (n *testNode) startServer() {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.t, err)
+	n.stopServer = p2ptest.RunInBackground(n.t, func(ctx context.Context) error { return n.server.Serve(ctx, listener) })
+	n.url = "http://" + listener.Addr().String()
+	n.comet, err = cmthttp.New(n.url, "/websocket")
+	require.NoError(n.t, err)
+	n.client = rpcclient.New(n.url)
 }
 
 func (n *testNode) getStatus() Status {

@@ -61,13 +61,28 @@ func resolvePageSize(requested jsonrpc.Integer) int {
 	return int(min(requested, maxPageSize))
 }
 
-func selectPage[Item any](items []Item, page *jsonrpc.Integer, perPage jsonrpc.Integer) ([]Item, error) {
-	pageSize, start := resolvePageSize(perPage), 0
-	if page != nil {
-		if pageCount := max(1, (len(items)+pageSize-1)/pageSize); *page < 1 || *page > jsonrpc.Integer(pageCount) {
-			return nil, fmt.Errorf("page should be within [1, %d] range, given %d", pageCount, *page)
-		}
-		start = int(*page-1) * pageSize
+// checkPage accepts page 1 of no items.
+func checkPage(itemCount int, page *jsonrpc.Integer, pageSize int) error {
+	pageCount := max(1, (itemCount+pageSize-1)/pageSize)
+	if page != nil && (*page < 1 || *page > jsonrpc.Integer(pageCount)) {
+		return fmt.Errorf("page should be within [1, %d] range, given %d", pageCount, *page)
 	}
+	return nil
+}
+
+// getPageOffset is meaningful only for a page that checkPage accepts.
+func getPageOffset(page *jsonrpc.Integer, pageSize int) int {
+	if page == nil {
+		return 0
+	}
+	return int(*page-1) * pageSize
+}
+
+func selectPage[Item any](items []Item, page *jsonrpc.Integer, perPage jsonrpc.Integer) ([]Item, error) {
+	pageSize := resolvePageSize(perPage)
+	if err := checkPage(len(items), page, pageSize); err != nil {
+		return nil, err
+	}
+	start := getPageOffset(page, pageSize)
 	return items[start:min(start+pageSize, len(items))], nil
 }

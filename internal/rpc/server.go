@@ -32,6 +32,8 @@ type Server struct {
 	subscriptions  subscriptionTable
 	eventBuffers   eventBuffers
 	history        signingHistoryCache
+	// indexer is nil unless events are indexed.
+	indexer *eventIndexer
 	// These bound the requests that wait for an external application, so that they leave connections to the others.
 	checkSlots, querySlots chan struct{}
 	publication
@@ -58,6 +60,7 @@ func NewServer(config Config, backend Backend) *Server {
 	slotCount := max(1, config.MaxConnections/4)
 	server.checkSlots, server.querySlots = make(chan struct{}, slotCount), make(chan struct{}, slotCount)
 	server.syncSignal = make(chan struct{}, 1)
+	server.indexer = newEventIndexer(server)
 	server.transport = jsonrpc.NewServer(
 		server.requireTrustedChain(server.listMethods()),
 		config.getTransportLimits(),
@@ -94,7 +97,7 @@ func (s *Server) listMethods() map[string]jsonrpc.Method {
 		"consensus_state":     jsonrpc.NewMethod(s.getConsensusState),
 		"tx":                  jsonrpc.NewMethod(s.getTransaction),
 		"tx_search":           jsonrpc.NewMethod(s.searchTransactions),
-		"block_search":        jsonrpc.NewMethod(refuseBlockSearch),
+		"block_search":        jsonrpc.NewMethod(s.searchBlockEvents),
 		"check_tx":            requireCaughtUp(s, s.checkTransaction),
 		"unconfirmed_txs":     jsonrpc.NewMethod(s.listUnconfirmed),
 		"num_unconfirmed_txs": jsonrpc.NewMethod(s.countUnconfirmed),
@@ -131,6 +134,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	goroutines.Go(func() { s.publishVolatileBlocks(ctx) })
+	if s.indexer != nil {
+		goroutines.Go(func() { s.indexer.run(ctx) })
+	}
 	return s.transport.Serve(ctx, listener, mux)
 }
 

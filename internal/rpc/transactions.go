@@ -2,10 +2,8 @@ package rpc
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/cometbft/cometbft/crypto/merkle"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -35,8 +33,6 @@ type (
 	}
 )
 
-var errNoEventIndex = errors.New("events are not indexed; read block_results for each height, or subscribe")
-
 func (s *Server) getTransaction(call *jsonrpc.Call, params transactionHashParams) (*coretypes.ResultTx, error) {
 	var hash chain.Hash
 	if err := chain.CopyExact("hash", hash[:], params.Hash); err != nil {
@@ -53,14 +49,18 @@ func (s *Server) getTransaction(call *jsonrpc.Call, params transactionHashParams
 	return found.view.describeTransactions([]int{found.index}, params.Prove)[0], nil
 }
 
-// searchTransactions has no event index, so the query must select one transaction or one block.
+// searchTransactions needs no index for a query that selects one transaction or one block.
 func (s *Server) searchTransactions(call *jsonrpc.Call, params searchParams) (json.RawMessage, error) {
 	filter, err := s.parseFilter(params.Query)
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains([]string{"", "asc", "desc"}, params.OrderBy) {
-		return nil, errors.New("expected order_by to be either `asc` or `desc` or empty")
+	isDescending, err := parseOrder(params.OrderBy, false)
+	if err != nil {
+		return nil, err
+	}
+	if s.indexer != nil && filter.transactionHash == nil && (filter.transactionHeight == nil || filter.remaining != nil) {
+		return s.searchTransactionEvents(call, params, isDescending)
 	}
 	found, err := s.searchByFilter(call, filter)
 	if err != nil {
@@ -73,7 +73,7 @@ func (s *Server) searchTransactions(call *jsonrpc.Call, params searchParams) (js
 		}
 		indexes = filter.selectTransactions(found.view)
 	}
-	if params.OrderBy == "desc" {
+	if isDescending {
 		slices.Reverse(indexes)
 	}
 	page, err := selectPage(indexes, params.Page, params.PerPage)
@@ -97,26 +97,11 @@ func (s *Server) searchByFilter(call *jsonrpc.Call, filter *eventFilter) (found 
 	case filter.transactionHash != nil:
 		return s.searchBlocks(call, *filter.transactionHash)
 	}
-	return found, fmt.Errorf(
-		"tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w",
-		errNoEventIndex,
-	)
-}
-
-func refuseBlockSearch(*jsonrpc.Call, blockSearchParams) (struct{}, error) {
-	return struct{}{}, fmt.Errorf("block_search is not supported: %w", errNoEventIndex)
+	return found, fmt.Errorf("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w", errNoEventIndex)
 }
 
 func (v *blockView) describeTransactions(indexes []int, prove bool) []*coretypes.ResultTx {
-	getProofs := sync.OnceValue(func() []*merkle.Proof {
-		hashes := v.getHashes()
-		leaves := make([][]byte, len(hashes))
-		for index := range hashes {
-			leaves[index] = hashes[index][:]
-		}
-		_, proofs := merkle.ProofsFromByteSlices(leaves)
-		return proofs
-	})
+	prover := transactionProver{view: v}
 	results := make([]*coretypes.ResultTx, len(indexes))
 	for position, index := range indexes {
 		transaction := cmttypes.Tx(v.Transactions[index])
@@ -128,12 +113,26 @@ func (v *blockView) describeTransactions(indexes []int, prove bool) []*coretypes
 			Tx:       transaction,
 		}
 		if prove {
-			results[position].Proof = cmttypes.TxProof{
-				RootHash: v.Header.DataHash,
-				Data:     transaction,
-				Proof:    *getProofs()[index],
-			}
+			results[position].Proof = prover.proveTransaction(index)
 		}
 	}
 	return results
+}
+
+// transactionProver builds the Merkle tree of its block once.
+type transactionProver struct {
+	view   *blockView
+	proofs []*merkle.Proof
+}
+
+func (p *transactionProver) proveTransaction(index int) cmttypes.TxProof {
+	if p.proofs == nil {
+		hashes := p.view.getHashes()
+		leaves := make([][]byte, len(hashes))
+		for index := range hashes {
+			leaves[index] = hashes[index][:]
+		}
+		_, p.proofs = merkle.ProofsFromByteSlices(leaves)
+	}
+	return cmttypes.TxProof{RootHash: p.view.Header.DataHash, Data: p.view.Transactions[index], Proof: *p.proofs[index]}
 }
