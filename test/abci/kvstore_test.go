@@ -109,4 +109,14 @@ func TestRunKVStoreAsExternalApplication(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, submitTransaction(2, "third=3"))
 	waitForValue(4, "third", "3")
+
+	// The killed node has lost the end of its event index.
+	for _, key := range []string{"first", "second", "third"} {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			found, err := clients[4].TxSearch(t.Context(), "app.key = '"+key+"'", false, nil, nil, "")
+			require.NoError(collect, err)
+			require.Len(collect, found.Txs, 1)
+			require.Contains(collect, string(found.Txs[0].Tx), key)
+		}, waitTimeout, pollInterval)
+	}
 }
