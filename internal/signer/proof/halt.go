@@ -91,14 +91,23 @@ func (s *AttesterSet) NewHaltFilter(requester Requester, round int32) func(Entry
 	}
 }
 
-// memoizeByPending remembers the last result of test, which must depend only on the entry's pending claims. Most
-// entries of a bundle share one list, which has a claim for each key of a migration.
+// memoizeByPending remembers the results of test, which must depend only on the entry's pending claims. The entries of
+// a bundle share a few lists, each with a claim for every key of a migration.
 func memoizeByPending(test func(Entry) bool) func(Entry) bool {
-	var last []protocol.PendingClaim
-	var result bool
+	type listID struct {
+		first  *protocol.PendingClaim
+		length int
+	}
+	results := map[listID]bool{}
 	return func(entry Entry) bool {
-		if len(entry.Pending) == 0 || len(entry.Pending) != len(last) || &entry.Pending[0] != &last[0] {
-			last, result = entry.Pending, test(entry)
+		if len(entry.Pending) == 0 {
+			return test(entry)
+		}
+		id := listID{&entry.Pending[0], len(entry.Pending)}
+		result, found := results[id]
+		if !found {
+			result = test(entry)
+			results[id] = result
 		}
 		return result
 	}

@@ -52,6 +52,9 @@ type AttachmentTable struct {
 	Values  [][]byte
 	indexes map[any]uint32
 	decoded map[uint32]any
+	// lastPending is the last argument of addPending, and lastPendingIndex its result.
+	lastPending      []PendingClaim
+	lastPendingIndex uint32
 }
 
 // AddAttachments returns an index for each retirement of migration.
@@ -71,6 +74,23 @@ func (t *AttachmentTable) AddAttachments(migration Migration) (indexes []uint32)
 		indexes = append(indexes, t.addValue(string(EncodeJSON(elements)), elements))
 	}
 	return indexes
+}
+
+// addPending returns the index of a list that is not empty. The keys that answer one challenge mostly have the same.
+func (t *AttachmentTable) addPending(claims []PendingClaim) uint32 {
+	if !slices.Equal(claims, t.lastPending) {
+		t.lastPending, t.lastPendingIndex = claims, t.addValue(string(EncodeJSON(claims)), claims)
+	}
+	return t.lastPendingIndex
+}
+
+// getPending reverses addPending. The caller must not change the result.
+func (t *AttachmentTable) getPending(index uint32) ([]PendingClaim, error) {
+	lists, err := decodeValues[[]PendingClaim](t, []uint32{index})
+	if err != nil {
+		return nil, err
+	}
+	return lists[0], nil
 }
 
 // addValue returns the index of value, which the comparable key identifies.

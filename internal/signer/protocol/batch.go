@@ -28,11 +28,12 @@ type Frame interface {
 func EncodeBatches[F Frame](frames []F) (batches [][]byte) {
 	var encoder batchEncoder
 	for _, frame := range frames {
-		sharedCount := len(encoder.wire.Shared)
+		sharedCount, attachmentCount := len(encoder.wire.Shared), len(encoder.wire.Attachments)
 		encoded := frame.encodeWith(&encoder)
 		if count := len(encoder.wire.Frames); count == MaxBatchFrames ||
 			count > 0 && encoder.size+len(encoded)+elementOverheadBytes > MaxNodeFrameBytes {
 			encoder.wire.Shared = encoder.wire.Shared[:sharedCount]
+			encoder.wire.Attachments = encoder.wire.Attachments[:attachmentCount]
 			batches = append(batches, chain.MustMarshal(&encoder.wire))
 			encoder = batchEncoder{}
 			encoded = frame.encodeWith(&encoder)
@@ -44,8 +45,9 @@ func EncodeBatches[F Frame](frames []F) (batches [][]byte) {
 }
 
 type batchEncoder struct {
-	wire signerpb.Batch
-	size int
+	wire        signerpb.Batch
+	size        int
+	attachments AttachmentTable
 	// Both maps give an index in wire.Shared. Keys mostly pass a proof as the same slice, which then needs no hash.
 	bySlice   map[sliceID]int
 	byContent map[string]int
@@ -83,20 +85,32 @@ func (e *batchEncoder) addShared(content []byte) int {
 	return index
 }
 
-// batchedControl is a ReplicaControl on the wire. In a batch, StatusPart replaces Status.
+// batchedControl is a ReplicaControl on the wire. In a batch, StatusPart replaces Status, and PendingIndex names the
+// pending claims of Attestation in the attachments.
 type batchedControl struct {
 	ReplicaControl
-	StatusPart *StatusPart `json:"status_part,omitempty"`
+	StatusPart   *StatusPart `json:"status_part,omitempty"`
+	PendingIndex *uint32     `json:"pending_index,omitempty"`
 }
 
 func (e *batchEncoder) encodeReplicaControl(control *ReplicaControl) []byte {
-	if e == nil || control == nil || control.Status == nil {
+	if e == nil || control == nil {
 		return encodeControl(control)
 	}
-	template, part := splitStatus(control.Status)
-	part.Template = e.addShared(template)
-	batched := batchedControl{*control, &part}
-	batched.Status = nil
+	batched := batchedControl{ReplicaControl: *control}
+	if control.Status != nil {
+		template, part := splitStatus(control.Status, &e.attachments)
+		part.Template = e.addShared(template)
+		batched.Status, batched.StatusPart = nil, &part
+	}
+	if attestation := control.Attestation; attestation != nil && len(attestation.Pending) > 0 {
+		batched.Attestation, batched.PendingIndex = new(*attestation), new(e.attachments.addPending(attestation.Pending))
+		batched.Attestation.Pending = nil
+	}
+	for _, added := range e.attachments.Values[len(e.wire.Attachments):] {
+		e.size += len(added) + elementOverheadBytes
+	}
+	e.wire.Attachments = e.attachments.Values
 	return EncodeJSON(&batched)
 }
 
@@ -105,9 +119,13 @@ func (d *decoder) decodeReplicaControl(encoded []byte) *ReplicaControl {
 	if control == nil {
 		return nil
 	}
+	var err error
 	if control.StatusPart != nil && d.batch != nil {
-		var err error
 		control.Status, err = d.statuses.joinStatus(d.batch.Shared, *control.StatusPart)
+		d.recordError(err)
+	}
+	if control.PendingIndex != nil && control.Attestation != nil && d.batch != nil {
+		control.Attestation.Pending, err = d.statuses.attachments.getPending(*control.PendingIndex)
 		d.recordError(err)
 	}
 	return &control.ReplicaControl
@@ -131,7 +149,7 @@ func decodeBatch[F Frame](encoded []byte, decodeFrame func([]byte, decoder) (F, 
 	if count := len(wire.Frames); count > MaxBatchFrames {
 		return nil, fmt.Errorf("batch has %d frames, limit is %d", count, MaxBatchFrames)
 	}
-	var statuses statusJoiner
+	statuses := statusJoiner{attachments: AttachmentTable{Values: wire.Attachments}}
 	frames := make([]F, len(wire.Frames))
 	for index, frame := range wire.Frames {
 		var err error

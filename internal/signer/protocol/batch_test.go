@@ -83,6 +83,37 @@ func TestStatusesOfAlikeKeysShareOneTemplate(t *testing.T) {
 	require.ErrorContains(t, err, "status has template 2, expected an index below 2")
 }
 
+func TestFramesHoldRepeatedPendingClaimsOnce(t *testing.T) {
+	var pending []PendingClaim
+	for index := range byte(100) {
+		pending = append(pending, PendingClaim{Validator: chain.Address{index}, Sequence: 2})
+	}
+	var frames []*ReplicaFrame
+	peerFrame := &PeerFrame{Control: &PeerControl{RecordReplies: []RecordReply{{ID: 1}}}}
+	for index := range 40 {
+		own := slices.Clone(pending[index/39:])
+		retirement := Retirement{Index: index, AttesterState: AttesterRecord{Pending: own}}
+		frames = append(frames, &ReplicaFrame{Control: &ReplicaControl{
+			Attestation: &Attestation{Pending: own},
+			Status:      &KeyStatus{Migration: Migration{Retirement: &retirement}, PendingClaims: own},
+		}})
+		peerFrame.Control.RecordReplies = append(peerFrame.Control.RecordReplies, RecordReply{Pending: own})
+	}
+	batch, listSize := EncodeBatches(frames)[0], len(EncodeJSON(pending))
+	require.Less(t, len(batch), 10*listSize)
+	decoded, err := DecodeReplicaBatch(batch)
+	require.NoError(t, err)
+	require.Equal(t, frames, decoded)
+
+	require.Less(t, len(peerFrame.Encode()), 10*listSize)
+	require.NotContains(t, string(peerFrame.EncodeUnshared()), "pending_indexes")
+	for _, encoded := range [][]byte{peerFrame.Encode(), peerFrame.EncodeUnshared()} {
+		decoded, err := DecodePeerFrame(encoded)
+		require.NoError(t, err)
+		require.Equal(t, peerFrame.Control, decoded.Control)
+	}
+}
+
 func TestBatchesSplitAtTheirLimits(t *testing.T) {
 	var large []*NodeFrame
 	for key := range 3 {

@@ -179,8 +179,16 @@ func decodeReplicaFrame(encoded []byte, decoder decoder) (*ReplicaFrame, error) 
 
 // Encode returns the frame's wire form.
 func (f *PeerFrame) Encode() []byte {
+	return f.encodeWith(encodeControl(sharePendingClaims(f.Control)))
+}
+
+// EncodeUnshared returns the form that release 0.3.0 reads. That would not notice shared pending claims, and attest
+// without them.
+func (f *PeerFrame) EncodeUnshared() []byte { return f.encodeWith(encodeControl(f.Control)) }
+
+func (f *PeerFrame) encodeWith(control []byte) []byte {
 	wire := &signerpb.PeerFrame{
-		Version: FrameVersion, Process: f.Process, Control: encodeControl(f.Control),
+		Version: FrameVersion, Process: f.Process, Control: control,
 		Number: f.Number, EchoProcess: f.Echo.Process, EchoNumber: f.Echo.Number, SilentProcess: f.SilentProcess,
 		Keys: make([]uint64, len(f.Votes)), BodyIndexes: make([]uint32, len(f.Votes)),
 	}
@@ -229,7 +237,7 @@ func (d *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 	var decoder decoder
 	frame := &PeerFrame{
 		Process: wire.Process, Number: wire.Number, Echo: Echo{wire.EchoProcess, wire.EchoNumber},
-		SilentProcess: wire.SilentProcess, Control: decodeControl[PeerControl](&decoder, wire.Control),
+		SilentProcess: wire.SilentProcess, Control: decoder.decodePeerControl(wire.Control),
 	}
 	for _, entry := range wire.Certificates {
 		certificate, err := CertificateFromProto(entry)

@@ -112,9 +112,13 @@ func (k *KeyState) combineReplies(read *MajorityRead) *protocol.Attestation {
 		States: [2]protocol.KeyState{combineStates(current, 0), combineStates(next, 1)}, Pending: mergePending(pending),
 	}
 	// A claim that one replica of a majority lacks binds this attestation, but a later read may miss it.
+	holders, majorities := mapClaimHolders(read.Replies), slices.Concat(current, next)
 	for index, claim := range attestation.Pending {
-		lacksClaim := func(reply protocol.RecordReply) bool { return !slices.ContainsFunc(reply.Pending, claim.IsSameClaim) }
-		if slices.ContainsFunc(slices.Concat(current, next), lacksClaim) || !k.hasStayingMajority(read.Replies, claim) {
+		claim.AskedHeight = 0
+		isHolder := holders[claim]
+		hasClaim := func(reply protocol.RecordReply) bool { return isHolder[reply.Index] }
+		lacksClaim := func(reply protocol.RecordReply) bool { return !hasClaim(reply) }
+		if slices.ContainsFunc(majorities, lacksClaim) || !k.hasStayingMajority(read.Replies, hasClaim) {
 			attestation.Pending[index].AskedHeight = protocol.NotStored
 		}
 	}
@@ -122,6 +126,20 @@ func (k *KeyState) combineReplies(read *MajorityRead) *protocol.Attestation {
 		attestation.LockRound = history.Lock.Round
 	}
 	return attestation
+}
+
+// mapClaimHolders returns, for each pending claim without its AskedHeight, the replica indexes whose replies have it.
+func mapClaimHolders(replies []protocol.RecordReply) map[protocol.PendingClaim][protocol.MaxReplicas]bool {
+	holders := map[protocol.PendingClaim][protocol.MaxReplicas]bool{}
+	for _, reply := range replies {
+		for _, claim := range reply.Pending {
+			claim.AskedHeight = 0
+			isHolder := holders[claim]
+			isHolder[reply.Index] = true
+			holders[claim] = isHolder
+		}
+	}
+	return holders
 }
 
 // chooseMajority returns the replies with the best state at the read's height plus offset, and among those the highest

@@ -43,13 +43,13 @@ func (k *KeyState) isLeaving(attestedSequence uint64) bool {
 	return claim.GetSequence() > attestedSequence && !k.mayReceive(claim) && k.migration.Handover == nil
 }
 
-// hasStayingMajority reports whether claim is on a majority that must carry it to any later custodian of the key.
-func (k *KeyState) hasStayingMajority(replies []protocol.RecordReply, claim protocol.PendingClaim) bool {
+// hasStayingMajority reports whether a claim is on a majority that must carry it to any later custodian of the key.
+func (k *KeyState) hasStayingMajority(replies []protocol.RecordReply, hasClaim func(protocol.RecordReply) bool) bool {
 	count := 0
 	for _, reply := range replies {
 		// A replica that the claims do not admit has no part in signing the key away.
 		isCustodian := max(reply.Groups[0].State, reply.Groups[1].State) > protocol.StateNone
-		if isCustodian && !reply.IsLeaving && slices.ContainsFunc(reply.Pending, claim.IsSameClaim) {
+		if isCustodian && !reply.IsLeaving && hasClaim(reply) {
 			count++
 		}
 	}

@@ -119,6 +119,7 @@ func (g *Group) AddKey(now time.Duration, key chain.PublicKey) {
 	config.Random += protocol.GetTag([32]byte(key))
 	added := &member{Session: newSession(config, g.proofs, &g.recoveries)}
 	g.members = slices.Insert(g.members, index, added)
+	g.proofs.KeyCount++
 	g.membersByID[added.context.KeyID] = added
 	g.membersByAddress[added.context.Address] = added
 	if g.view.State != nil {
@@ -130,6 +131,7 @@ func (g *Group) AddKey(now time.Duration, key chain.PublicKey) {
 func (g *Group) RemoveKey(key chain.PublicKey) {
 	if index, found := g.searchMember(key); found {
 		removed := g.members[index]
+		g.proofs.KeyCount--
 		delete(g.membersByID, removed.context.KeyID)
 		delete(g.membersByAddress, removed.context.Address)
 		g.members = slices.Delete(g.members, index, index+1)

@@ -47,7 +47,9 @@ func (r *handoverRelay) relayCommands() {
 	if claim == nil && claims.Latest != nil {
 		claim = r.findInterruptedMigration(claims.Latest)
 	}
-	if claim == nil || !r.TryRepeat(&r.nextRelay, base.RetryInterval) {
+	// Each key's commands list the pending claims of all keys, and they share the node's connections.
+	interval := base.RetryInterval * time.Duration(1+r.CountNodeKeys()/protocol.MaxKeysWithAttachments)
+	if claim == nil || !r.TryRepeat(&r.nextRelay, interval) {
 		return
 	}
 	source, target := r.findClusters(claims.Latest, claim)

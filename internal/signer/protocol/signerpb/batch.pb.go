@@ -25,9 +25,11 @@ const (
 // and challenge that is not empty is replaced by its index in shared, as a varint. shared also has the templates of
 // statuses.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        [][]byte               `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
-	Shared        [][]byte               `protobuf:"bytes,2,rep,name=shared,proto3" json:"shared,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Frames [][]byte               `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	Shared [][]byte               `protobuf:"bytes,2,rep,name=shared,proto3" json:"shared,omitempty"`
+	// The values of a protocol.AttachmentTable.
+	Attachments   [][]byte `protobuf:"bytes,3,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,14 +78,22 @@ func (x *Batch) GetShared() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetAttachments() [][]byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 var File_internal_signer_protocol_signerpb_batch_proto protoreflect.FileDescriptor
 
 const file_internal_signer_protocol_signerpb_batch_proto_rawDesc = "" +
 	"\n" +
-	"-internal/signer/protocol/signerpb/batch.proto\x12\x0fhaltsafe.signer\"7\n" +
+	"-internal/signer/protocol/signerpb/batch.proto\x12\x0fhaltsafe.signer\"Y\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06frames\x18\x01 \x03(\fR\x06frames\x12\x16\n" +
-	"\x06shared\x18\x02 \x03(\fR\x06sharedB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
+	"\x06shared\x18\x02 \x03(\fR\x06shared\x12 \n" +
+	"\vattachments\x18\x03 \x03(\fR\vattachmentsB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
 
 var (
 	file_internal_signer_protocol_signerpb_batch_proto_rawDescOnce sync.Once

@@ -7,7 +7,9 @@ import (
 
 // Shared lets the sessions of one node encode, upload and verify each proof once. They must all get the same views.
 type Shared struct {
-	heights []*heightProof
+	// KeyCount is the number of sessions, or zero for one outside a group.
+	KeyCount int
+	heights  []*heightProof
 	// aheadHeights has, by endpoint ID, the last height that was uploaded unasked.
 	aheadHeights map[int]int64
 	// encoded has the last encoded certificate of each kind, and valid the last that was read back and verified.
@@ -17,6 +19,9 @@ type Shared struct {
 
 // NewShared returns an empty cache.
 func NewShared() *Shared { return &Shared{aheadHeights: map[int]int64{}} }
+
+// CountNodeKeys returns Shared.KeyCount.
+func (c *Context) CountNodeKeys() int { return c.shared.KeyCount }
 
 type validCertificate struct {
 	protocol.Certificate
