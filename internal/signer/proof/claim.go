@@ -161,9 +161,6 @@ func (s *AttesterSet) NewUncontestedFilter(claim *chain.Claim, retiredHeight int
 func newPendingFilter(claim *chain.Claim, askedBelow int64) func(Entry) bool {
 	target := protocol.HashTarget(claim)
 	return memoizeByPending(func(entry Entry) bool {
-		if len(entry.Pending) == 0 {
-			return false
-		}
 		pending := entry.findPending(claim.Validator, claim.Sequence)
 		return len(pending) == 1 && pending[0].Target == target && pending[0].AskedHeight < askedBelow
 	})

@@ -100,10 +100,10 @@ func memoizeByPending(test func(Entry) bool) func(Entry) bool {
 	}
 	results := map[listID]bool{}
 	return func(entry Entry) bool {
-		if len(entry.Pending) == 0 {
-			return test(entry)
+		id := listID{length: len(entry.Pending)}
+		if id.length > 0 {
+			id.first = &entry.Pending[0]
 		}
-		id := listID{&entry.Pending[0], len(entry.Pending)}
 		result, found := results[id]
 		if !found {
 			result = test(entry)
