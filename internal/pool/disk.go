@@ -24,16 +24,17 @@ type suspendedItem struct {
 func (l *ledger) loadItems() error {
 	records, err := LoadLog(l.log, &l.mutex, l.options.FS, l.options.DataDirectory, l.options.Logger)
 	for _, record := range records {
-		l.markLocal(l.addItem(record.Transaction, sha256.Sum256(record.Transaction)),
-			&localRecord{logKey: record.Key, checkedHeight: record.Height, wasSuspended: true})
+		loaded := l.addItem(record.Transaction, sha256.Sum256(record.Transaction))
+		l.markLocal(loaded, &localRecord{logKey: record.Key})
+		l.suspendItem(loaded, record.Height)
 	}
 	return err
 }
 
-// suspendItem precedes blocks whose transactions are unknown.
-func (l *ledger) suspendItem(suspended *item) {
+// suspendItem takes an item that a block above checkedHeight may hold.
+func (l *ledger) suspendItem(suspended *item, checkedHeight int64) {
 	l.withdrawItem(suspended)
-	suspended.local.checkedHeight, suspended.local.wasSuspended = l.height, true
+	suspended.local.checkedHeight, suspended.local.isSuspended, suspended.local.wasSuspended = checkedHeight, true, true
 	l.suspendedCount++
 }
 

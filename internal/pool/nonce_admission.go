@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -27,6 +28,9 @@ const (
 	maxGapTransactionBytes = 4 << 10
 	// One sender, and all transactions behind nonce gaps together, may each take 1/shareDivisor of the local limits.
 	shareDivisor = 8
+	// See isReplicated. Two late blocks take less time than the lanes retain a batch.
+	replicationBlocks = 2
+	maxSteadyInterval = 3 * time.Second
 )
 
 var admittedResponse = &abcitypes.ResponseCheckTx{}
@@ -72,7 +76,7 @@ func (n *noncePool) admitBatch(transactions [][]byte, minPrice lane.Price) []Res
 			if admissions[offset].Code == abcitypes.CodeTypeOK && n.height != checkedHeight {
 				admissions[offset] = n.recheckTransactions(unchecked[offset : offset+1])[0]
 			}
-			return n.admitTransaction(transactions[index], hashes[index], &admissions[offset])
+			return n.admitTransaction(transactions[index], hashes[index], &admissions[offset], minPrice > 0)
 		}
 		if results[index] = admit(); errors.Is(results[index].Err, ErrNonceGap) && !isIndexed {
 			// Another origin may have filled the gap.
@@ -99,14 +103,16 @@ func (n *noncePool) precheckPrice(transaction []byte, minPrice lane.Price) error
 }
 
 // admitTransaction returns ErrDuplicate too if it takes over another origin's transaction, since that may have failed.
-func (n *noncePool) admitTransaction(transaction []byte, hash chain.Hash, admission *fastpath.Admission) Result {
+func (n *noncePool) admitTransaction(
+	transaction []byte, hash chain.Hash, admission *fastpath.Admission, isCongested bool,
+) Result {
 	if admission.Code != abcitypes.CodeTypeOK {
 		return Result{Response: &abcitypes.ResponseCheckTx{Code: admission.Code, Log: admission.Log}}
 	}
 	// An earlier transaction of the same batch may be equal.
 	err := n.precheckSubmission(transaction, hash)
 	if err == nil {
-		err = n.checkSender(n.getAccount(admission), transaction, admission)
+		err = n.checkSender(n.getAccount(admission), transaction, admission, isCongested)
 	}
 	if err == nil {
 		err = n.reserveSpace(transaction, admission)
@@ -118,9 +124,19 @@ func (n *noncePool) admitTransaction(transaction []byte, hash chain.Hash, admiss
 	if admitted == nil {
 		admitted, result = n.addItem(bytes.Clone(transaction), hash), Result{Response: admittedResponse}
 	}
-	n.acceptItem(admitted, computePrice(transaction, admission.Fee))
+	isReplicated := n.isReplicated(admitted)
+	if n.acceptItem(admitted); !isReplicated {
+		n.submitItem(admitted, computePrice(transaction, admission.Fee))
+	}
 	n.indexLocalItem(admitted, admission)
 	return result
+}
+
+// isReplicated reports whether other sites have a delivered item: this node has offered its batch to all peers while it
+// committed replicationBlocks on time. Clients repeat most in overload, when the lanes have no room for second copies.
+func (n *noncePool) isReplicated(pending *item) bool {
+	return pending.isDelivered && !pending.wasSaved && pending.addedAt >= n.steadySince &&
+		n.getAge(pending) >= replicationBlocks
 }
 
 func (n *noncePool) indexLocalItem(local *item, admission *fastpath.Admission) {
@@ -132,8 +148,11 @@ func (n *noncePool) indexLocalItem(local *item, admission *fastpath.Admission) {
 	}
 }
 
-// checkSender counts only the local items, except that any origin's can fill a gap.
-func (n *noncePool) checkSender(owner *account, transaction []byte, admission *fastpath.Admission) error {
+// checkSender counts only the local items, except that any origin's can fill a gap. A transaction behind a gap
+// pays nothing yet, so a congested node admits none.
+func (n *noncePool) checkSender(
+	owner *account, transaction []byte, admission *fastpath.Admission, isCongested bool,
+) error {
 	share := usage{count: n.options.MaxTransactions / shareDivisor, bytes: n.options.MaxBytes / shareDivisor}
 	switch nonce := admission.Nonce; {
 	case nonce < owner.nextNonce || owner.hasLocalItem(nonce):
@@ -146,7 +165,7 @@ func (n *noncePool) checkSender(owner *account, transaction []byte, admission *f
 		return fmt.Errorf("%w: %d of %d transactions and %d of %d bytes",
 			ErrSenderLimit, owner.localUsage.count, share.count, owner.localUsage.bytes, share.bytes)
 	case nonce <= owner.gapNonce:
-	case nonce-owner.gapNonce > maxNonceGap || len(transaction) > maxGapTransactionBytes ||
+	case isCongested || nonce-owner.gapNonce > maxNonceGap || len(transaction) > maxGapTransactionBytes ||
 		!n.gapUsage.hasRoomFor(transaction, share):
 		return fmt.Errorf("%w: nonce is %d; submit nonce %d to this node first", ErrNonceGap, nonce, owner.gapNonce)
 	}

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -177,6 +179,10 @@ func TestFullLanesNameASufficientFeeBeforeTheSignatureCheck(t *testing.T) {
 	node.useLanes(func(lanes *testLanes) { lanes.minPrice = computePrice(make([]byte, 180), 7) + 1 })
 	requireSufficientFee(t, node, 333)
 	require.EqualValues(t, 1, application.verifiedCount.Load())
+
+	results := node.SubmitBatch(t.Context(), toBytes(padText(180, 1, 0, 1), padText(180, 1, 1, 100)))
+	require.ErrorIs(t, results[0].Err, ErrCongested)
+	require.ErrorIs(t, results[1].Err, ErrNonceGap)
 }
 
 func TestEveryAcceptedTransactionCommitsUnderOverload(t *testing.T) {
@@ -319,6 +325,24 @@ func TestSecondOriginTakesOverADuplicate(t *testing.T) {
 	restarted := node.restartAfterPowerLoss()
 	restarted.runWork()
 	require.Equal(t, []string{"1 0 0"}, listEntryTexts(restarted.takeEntries()))
+}
+
+func TestDuplicateIsSentAgainUnlessOtherSitesHaveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, _ := openNonceNode(t)
+		node.deliverTexts(1, "1 0 0 before a partition")
+		time.Sleep(2 * maxSteadyInterval)
+		node.commitEmptyBlocks(2)
+		node.deliverTexts(1, "2 0 0 old")
+		node.commitEmptyBlocks(replicationBlocks)
+		node.deliverTexts(1, "3 0 0 new")
+		node.runWork()
+		require.Empty(t, node.submitAny("1 0 0 before a partition", "2 0 0 old", "3 0 0 new"))
+		require.Equal(t, []string{"1 0 0 before a partition", "3 0 0 new"}, listEntryTexts(node.echoEntries()))
+		require.NotNil(t, node.GetStatus(hashText("2 0 0 old")).Transaction)
+		node.commitEmptyBlocks(minResendBlocks)
+		require.Contains(t, listEntryTexts(node.takeEntries()), "2 0 0 old")
+	})
 }
 
 func TestHalfFullPoolEvictsGapsAndLowFeesOfOtherOrigins(t *testing.T) {
