@@ -31,6 +31,8 @@ type segment struct {
 	sequence    uint64
 	firstHeight int64
 	lastHeight  atomic.Int64
+	// isMerged says that the hash index, if it is open, has all entries of the segment.
+	isMerged atomic.Bool
 
 	mutex sync.Mutex
 	// index is nil until a read needs it.

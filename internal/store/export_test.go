@@ -37,3 +37,10 @@ func (s *Store) ListPendingBlocks(height int64) (ids []chain.BlockID) {
 
 // CountSegments returns the number of segment files.
 func (s *Store) CountSegments() int { return len(s.segments) }
+
+// CountUnmergedSegments returns the number of segments whose own index a lookup reads.
+func (s *Store) CountUnmergedSegments() int {
+	segments, _ := s.listRetainedSegments(0)
+	_, segments = s.searchHashIndex(segments, chain.Hash{}, 0)
+	return len(segments)
+}

@@ -65,36 +65,50 @@ func (s *Store) FindLastNonceUse(
 	ctx context.Context, nonceHash chain.Hash, isUsedAt func(height int64) (bool, error),
 ) (lastHeight int64, err error) {
 	segments, repairs := s.listRetainedSegments(0)
+	checkHeights := func(heights []int64) error {
+		for index := len(heights) - 1; index >= 0 && heights[index] > lastHeight; index-- {
+			if isUsed, err := isUsedAt(heights[index]); isUsed {
+				lastHeight = heights[index]
+			} else if isReadFailure(err) {
+				return err
+			}
+		}
+		return nil
+	}
+	mergedHeights, segments := s.searchHashIndex(segments, nonceHash, 0)
 	// Newest first, so that only a nonce from before an upgrade rebuilds the indexes of an archive.
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.firstHeight, a.firstHeight) })
+	if err := checkHeights(mergedHeights); err != nil {
+		return 0, err
+	}
 	for _, item := range segments {
 		if item.lastHeight.Load() <= lastHeight {
 			continue
 		}
 		heights, err := s.listNonceHeights(item, nonceHash)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return 0, err
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = checkHeights(heights)
 		}
-		for index := len(heights) - 1; index >= 0 && heights[index] > lastHeight; index-- {
-			if isUsed, err := isUsedAt(heights[index]); isUsed {
-				lastHeight = heights[index]
-			} else if isReadFailure(err) {
-				return 0, err
-			}
+		if err != nil {
+			return 0, err
 		}
 	}
 	return lastHeight, s.checkSearchedAbove(lastHeight, repairs)
 }
 
 func (s *Store) listNonceHeights(item *segment, nonceHash chain.Hash) ([]int64, error) {
-	index, err := s.loadIndex(item, nil)
-	if err == nil && index.lacksNonces {
-		_, err = s.loadIndex(item, index)
-	}
-	if err != nil {
+	if _, err := s.loadIndexWithNonces(item); err != nil {
 		return nil, err
 	}
 	return s.listCandidateHeights(item, nonceHash)
+}
+
+func (s *Store) loadIndexWithNonces(item *segment) (*segmentIndex, error) {
+	index, err := s.loadIndex(item, nil)
+	if err == nil && index.lacksNonces {
+		return s.loadIndex(item, index)
+	}
+	return index, err
 }
 
 // isReadFailure excludes pruned and damaged heights, which a search reports otherwise.
@@ -116,7 +130,7 @@ func (s *Store) visitCandidateHeights(
 	hash chain.Hash, firstHeight int64, visit func(height int64) (bool, error),
 ) error {
 	segments, repairs := s.listRetainedSegments(firstHeight)
-	var heights []int64
+	heights, segments := s.searchHashIndex(segments, hash, firstHeight)
 	for _, item := range segments {
 		candidates, err := s.listCandidateHeights(item, hash)
 		if err != nil {

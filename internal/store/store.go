@@ -16,6 +16,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
+	"github.com/haltsafe/haltsafe/internal/platform/indexdb"
 )
 
 const (
@@ -73,6 +74,8 @@ type Store struct {
 	// stateCache holds the last derived state, so that reading consecutive heights derives each once.
 	stateCache atomic.Pointer[chain.State]
 	linkCache  atomic.Pointer[Link]
+
+	hashIndex indexdb.Database
 }
 
 // Open is Load followed by ResumeLog.
