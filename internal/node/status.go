@@ -23,6 +23,7 @@ func (n *node) newRPCBackend() rpc.Backend {
 		GetStatus:       n.getStatus,
 		ListKeys:        n.listKeys,
 		GetSignerStatus: n.getSignerStatus,
+		GetLockedBlock:  n.getLockedBlock,
 		GetPeers:        n.host.Peers,
 		AddEvidence:     n.executor.SubmitEvidence,
 		Monitor:         n.monitor,
@@ -64,8 +65,18 @@ func (n *node) getStatus() rpc.Status {
 	if progress := n.driver.GetConsensusStatus(); progress.Height == status.State.Height+1 {
 		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits
+		status.Proposal, status.ValidBlock = progress.Proposal, progress.ValidBlock
 	}
 	return status
+}
+
+func (n *node) getLockedBlock(key chain.PublicKey, height int64) chain.BlockID {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.driver == nil || n.driver.GetConsensusStatus().Height != height {
+		return chain.BlockID{}
+	}
+	return n.driver.GetKeyStatus(key).LockedBlock
 }
 
 // getSignerStatus returns nil on a node without a key.

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -61,12 +60,6 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 	})
 	if err != nil {
 		return nil, err
-	}
-	if params.Prove && response.IsOK() && len(response.GetProofOps().GetOps()) == 0 {
-		return nil, fmt.Errorf(
-			"the application has no proof for path %.80q; repeat the query without prove",
-			params.Path,
-		)
 	}
 	// An external application need not state the height of its answer.
 	if response.Height == 0 || response.Height > s.getLatestHeight() {

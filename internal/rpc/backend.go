@@ -39,6 +39,8 @@ type Backend struct {
 	Monitor         *monitor.Collector
 	Metrics         prometheus.Gatherer
 	Logger          *slog.Logger
+	// GetLockedBlock returns the block on which key is locked at height, or nil.
+	GetLockedBlock func(key chain.PublicKey, height int64) chain.BlockID
 	// IndexFS and IndexDirectory locate the event index. See Config.IndexEvents.
 	IndexFS        vfs.FS
 	IndexDirectory string
@@ -81,6 +83,8 @@ type Status struct {
 	Problems []string
 	// The bitmaps index State.Validators. Prevotes and Precommits belong to Round. Reachable is nil while unknown.
 	Reachable, Prevotes, Precommits chain.Bitmap
+	// Proposal is that of Round. Like ValidBlock, it is nil if there is none.
+	Proposal, ValidBlock chain.BlockID
 	// ReadySigners have lately stated that their signer is ready. It is current only during a halt.
 	ReadySigners chain.Bitmap
 }

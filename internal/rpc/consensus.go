@@ -86,10 +86,19 @@ func (s *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, er
 	return encodeObject(member{"round_state", []member{
 		{"height/round/step", fmt.Sprintf("%d/%d/%d", height, status.Round, getCometStep(status))},
 		{"start_time", time.Now().Add(-status.SinceCommit)},
-		{"proposal_block_hash", ""}, {"locked_block_hash", ""}, {"valid_block_hash", ""},
+		{"proposal_block_hash", formatBlockHash(status.Proposal)},
+		{"locked_block_hash", formatBlockHash(s.backend.GetLockedBlock(s.getMainKey(validators), height))},
+		{"valid_block_hash", formatBlockHash(status.ValidBlock)},
 		{"height_vote_set", rounds},
 		{"proposer", cmttypes.ValidatorInfo{Address: proposer[:], Index: int32(proposerIndex)}},
 	}})
+}
+
+func formatBlockHash(id chain.BlockID) string {
+	if id.IsNil() {
+		return ""
+	}
+	return id.Hash.String()
 }
 
 // getCometStep returns CometBFT's RoundStepType: new height, propose, prevote, precommit or commit.

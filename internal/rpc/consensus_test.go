@@ -87,3 +87,29 @@ func TestBlockIsServedOnceItsPreviousStateIsReadable(t *testing.T) {
 	_, err = node.comet.Block(t.Context(), new(int64(2)))
 	require.NoError(t, err)
 }
+
+func TestConsensusStateHasBlockHashes(t *testing.T) {
+	node := startTestNode(t, 1)
+	_, body := node.sendRequest("/consensus_state", "")
+	require.Contains(t, body, `"proposal_block_hash":"","locked_block_hash":"","valid_block_hash":""`)
+	proposal, valid := chaintest.NewBlockID("proposal"), chaintest.NewBlockID("valid")
+	node.editStatus(func(status *Status) { status.Proposal, status.ValidBlock = proposal, valid })
+	_, body = node.sendRequest("/consensus_state", "")
+	require.Contains(t, body, fmt.Sprintf(`"proposal_block_hash":"%X","locked_block_hash":"%X","valid_block_hash":"%[2]X"`,
+		proposal.Hash[:], valid.Hash[:]))
+}
+
+func TestNodeIDsHaveTheLengthOfCometBFT(t *testing.T) {
+	node := startTestNode(t, 1)
+	fullID := node.server.backend.Node.ID
+	status, err := node.comet.Status(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, fullID[:40], status.NodeInfo.ID())
+	_, body := node.sendRequest("/status", "")
+	require.Contains(t, body, `"peer_id":"`+fullID+`"`)
+}
+
+func TestLargeTransactionHasTheErrorOfCometBFT(t *testing.T) {
+	_, err := startTestNode(t, 1).comet.BroadcastTxSync(t.Context(), make([]byte, 2<<20))
+	require.ErrorContains(t, err, "tx too large")
+}

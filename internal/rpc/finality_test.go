@@ -73,10 +73,12 @@ func TestSubscriptionIsRefusedWhileCatchingUp(t *testing.T) {
 	require.Empty(t, socket.callMethod("subscribe", "tm.event='Tx'"), "a repetition waits for the node")
 }
 
-func TestQueryWithoutProofIsAnError(t *testing.T) {
+func TestQueryWithoutProofHasItsValue(t *testing.T) {
 	node := startTestNode(t, 1)
-	_, err := node.comet.ABCIQueryWithOptions(t.Context(), "/supply", nil, cmtclient.ABCIQueryOptions{Prove: true})
-	require.ErrorContains(t, err, "has no proof")
+	result, err := node.comet.ABCIQueryWithOptions(t.Context(), "/supply", nil, cmtclient.ABCIQueryOptions{Prove: true})
+	require.NoError(t, err)
+	require.NotEmpty(t, result.Response.Value)
+	require.Nil(t, result.Response.ProofOps)
 }
 
 func TestEventConditionMatchesOrIsRefused(t *testing.T) {

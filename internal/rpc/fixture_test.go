@@ -148,6 +148,7 @@ func startNodeOfChain(
 		GetProgress:     func() core.Status { return node.getStatus().Status },
 		ListKeys:        func() []chain.PublicKey { return []chain.PublicKey{node.Genesis.Validators[0].PublicKey} },
 		GetSignerStatus: node.signerStatus.Load,
+		GetLockedBlock:  func(chain.PublicKey, int64) chain.BlockID { return node.getStatus().ValidBlock },
 		Monitor: monitor.NewCollector(monitor.Config{
 			Send: func(chain.Address, []byte) {}, ListKeys: func() []chain.Address { return nil },
 		}),

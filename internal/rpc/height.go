@@ -89,6 +89,7 @@ func (s *Server) readStatus() Status {
 		status.Decided = latest.Height < status.State.Height
 		status.State, status.Round, status.Step = latest, 0, chain.StepNone
 		status.Prevotes, status.Precommits = nil, nil
+		status.Proposal, status.ValidBlock = chain.BlockID{}, chain.BlockID{}
 	}
 	return status
 }

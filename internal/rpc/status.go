@@ -37,8 +37,8 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 			LatestBlockTime:   state.LastBlockID.Timestamp(), EarliestBlockTime: state.LastBlockID.Timestamp(),
 			CatchingUp: status.IsCatchingUp,
 		},
-		HaltsafeVersion: node.Version,
-		RulesVersion:    int32(state.Rules), RulesHeight: state.RulesHeight, Problems: status.Problems,
+		HaltsafeVersion: node.Version, PeerID: node.ID,
+		RulesVersion: int32(state.Rules), RulesHeight: state.RulesHeight, Problems: status.Problems,
 		Liveness: s.describeLiveness(status),
 		Signer:   s.describeSigner(state.Validators),
 	}
@@ -72,17 +72,16 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 	return result, nil
 }
 
+// describeNode shortens id, a p2p.ID in hexadecimal, to the length that CometBFT's clients require.
 func describeNode(chainID, id, address, moniker string) cmtp2p.DefaultNodeInfo {
 	return cmtp2p.DefaultNodeInfo{
 		ProtocolVersion: cmtp2p.ProtocolVersion{P2P: cmtversion.P2PProtocol, Block: cmtversion.BlockProtocol},
-		DefaultNodeID: cmtp2p.ID(
-			id,
-		),
-		ListenAddr: address,
-		Network:    chainID,
-		Version:    compatibleVersion,
-		Moniker:    moniker,
-		Other:      cmtp2p.DefaultNodeInfoOther{TxIndex: "on"},
+		DefaultNodeID:   cmtp2p.ID(id[:2*cmtp2p.IDByteLength]),
+		ListenAddr:      address,
+		Network:         chainID,
+		Version:         compatibleVersion,
+		Moniker:         moniker,
+		Other:           cmtp2p.DefaultNodeInfoOther{TxIndex: "on"},
 	}
 }
 

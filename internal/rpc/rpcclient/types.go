@@ -32,6 +32,8 @@ type Status struct {
 	// HaltsafeVersion is the node's release. NodeInfo.Version names the CometBFT API that it implements.
 	HaltsafeVersion string   `json:"haltsafe_version"`
 	Liveness        Liveness `json:"liveness"`
+	// PeerID is the ID in the node's peer address. NodeInfo has only its first 20 bytes.
+	PeerID string `json:"peer_id"`
 	// RulesVersion is that of the next block. It is in force from RulesHeight on, or from genesis if that is 0.
 	RulesVersion int32 `json:"rules_version"`
 	RulesHeight  int64 `json:"rules_height"`
