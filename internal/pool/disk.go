@@ -24,17 +24,16 @@ type suspendedItem struct {
 func (l *ledger) loadItems() error {
 	records, err := LoadLog(l.log, &l.mutex, l.options.FS, l.options.DataDirectory, l.options.Logger)
 	for _, record := range records {
-		loaded := l.addItem(record.Transaction, sha256.Sum256(record.Transaction))
-		l.markLocal(loaded, &localRecord{logKey: record.Key})
-		l.suspendItem(loaded, record.Height)
+		l.markLocal(l.addItem(record.Transaction, sha256.Sum256(record.Transaction)),
+			&localRecord{logKey: record.Key, checkedHeight: record.Height, wasSuspended: true})
 	}
 	return err
 }
 
-// suspendItem takes an item that a block above checkedHeight may hold.
-func (l *ledger) suspendItem(suspended *item, checkedHeight int64) {
+// suspendItem precedes blocks whose transactions are unknown.
+func (l *ledger) suspendItem(suspended *item) {
 	l.withdrawItem(suspended)
-	suspended.local.checkedHeight, suspended.local.isSuspended, suspended.local.wasSuspended = checkedHeight, true, true
+	suspended.local.checkedHeight, suspended.local.wasSuspended = l.height, true
 	l.suspendedCount++
 }
 

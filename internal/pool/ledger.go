@@ -51,10 +51,8 @@ type item struct {
 // localRecord is what the origin keeps of a transaction.
 type localRecord struct {
 	logKey streamlog.Key
-	// sequence is zero unless the transaction is in the node's stream.
-	sequence stream.Sequence
-	// A suspended transaction waits for the search of the blocks above checkedHeight.
-	isSuspended   bool
+	// sequence is zero while the transaction is suspended: it waits for the search of the blocks above checkedHeight.
+	sequence      stream.Sequence
 	checkedHeight int64
 	// submittedAt is the ledger's clock when the lanes last got the transaction.
 	submittedAt int64
@@ -66,9 +64,9 @@ type localRecord struct {
 	isGapCharged bool
 }
 
-func (i *item) isSuspended() bool { return i.local != nil && i.local.isSuspended }
+func (i *item) isSuspended() bool { return i.local != nil && i.local.sequence == 0 }
 
-func (i *item) isSubmitted() bool { return i.local != nil && !i.local.isSuspended && !i.isRemoved }
+func (i *item) isSubmitted() bool { return i.local != nil && i.local.sequence != 0 && !i.isRemoved }
 
 func (i *item) getBlockBytes() int { return len(i.transaction) + blockOverheadBytes }
 
@@ -134,15 +132,17 @@ func (l *ledger) addItem(transaction []byte, hash chain.Hash) *item {
 }
 
 // acceptItem makes this node an origin of accepted.
-func (l *ledger) acceptItem(accepted *item) {
-	l.markLocal(accepted, &localRecord{logKey: l.log.Add(accepted.transaction, l.height), submittedAt: l.clock})
+func (l *ledger) acceptItem(accepted *item, price lane.Price) {
+	l.markLocal(accepted, &localRecord{logKey: l.log.Add(accepted.transaction, l.height)})
 	accepted.addedAt = l.clock
-	l.recentDrops.Remove(accepted.hash)
+	l.submitItem(accepted, price)
 }
 
+// markLocal leaves marked suspended.
 func (l *ledger) markLocal(marked *item, record *localRecord) {
 	marked.local, l.localItems = record, append(l.localItems, marked)
 	l.localUsage.addItem(marked, 1)
+	l.suspendedCount++
 }
 
 // submitItem appends a local item to the node's stream, in place of any earlier position.
@@ -157,13 +157,13 @@ func (l *ledger) submitItem(submitted *item, price lane.Price) {
 func (l *ledger) withdrawItem(withdrawn *item) {
 	if withdrawn.isSuspended() {
 		l.suspendedCount--
-	} else if withdrawn.local.sequence != 0 {
+	} else {
 		l.link.removeTransaction(withdrawn.local.sequence)
 	}
 	if withdrawn.local.retryAt != 0 {
 		l.refusedCount--
 	}
-	withdrawn.local.sequence, withdrawn.local.retryAt, withdrawn.local.isSuspended = 0, 0, false
+	withdrawn.local.sequence, withdrawn.local.retryAt = 0, 0
 }
 
 func (l *ledger) removeItem(removed *item) {

@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"sync"
-	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -64,9 +63,6 @@ type noncePool struct {
 	accounts map[fastpath.Sender]*account
 	// The first verifiedCount items need no verification, and the first indexedCount no index.
 	verifiedCount, indexedCount int
-	// Since the clock was steadySince, the node has been current, and blocks have followed within maxSteadyInterval.
-	steadySince int64
-	blockTime   time.Time
 	// gapUsage counts the local items behind a nonce gap.
 	gapUsage usage
 	// backlogPrice is the lowest that the local backlog admits.

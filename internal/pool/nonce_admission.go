@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -28,9 +27,6 @@ const (
 	maxGapTransactionBytes = 4 << 10
 	// One sender, and all transactions behind nonce gaps together, may each take 1/shareDivisor of the local limits.
 	shareDivisor = 8
-	// See isReplicated. Two late blocks take less time than the lanes retain a batch.
-	replicationBlocks = 2
-	maxSteadyInterval = 3 * time.Second
 )
 
 var admittedResponse = &abcitypes.ResponseCheckTx{}
@@ -124,19 +120,9 @@ func (n *noncePool) admitTransaction(
 	if admitted == nil {
 		admitted, result = n.addItem(bytes.Clone(transaction), hash), Result{Response: admittedResponse}
 	}
-	isReplicated := n.isReplicated(admitted)
-	if n.acceptItem(admitted); !isReplicated {
-		n.submitItem(admitted, computePrice(transaction, admission.Fee))
-	}
+	n.acceptItem(admitted, computePrice(transaction, admission.Fee))
 	n.indexLocalItem(admitted, admission)
 	return result
-}
-
-// isReplicated reports whether other sites have a delivered item: this node has offered its batch to all peers while it
-// committed replicationBlocks on time. Clients repeat most in overload, when the lanes have no room for second copies.
-func (n *noncePool) isReplicated(pending *item) bool {
-	return pending.isDelivered && !pending.wasSaved && pending.addedAt >= n.steadySince &&
-		n.getAge(pending) >= replicationBlocks
 }
 
 func (n *noncePool) indexLocalItem(local *item, admission *fastpath.Admission) {

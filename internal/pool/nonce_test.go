@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -325,24 +323,6 @@ func TestSecondOriginTakesOverADuplicate(t *testing.T) {
 	restarted := node.restartAfterPowerLoss()
 	restarted.runWork()
 	require.Equal(t, []string{"1 0 0"}, listEntryTexts(restarted.takeEntries()))
-}
-
-func TestDuplicateIsSentAgainUnlessOtherSitesHaveIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node, _ := openNonceNode(t)
-		node.deliverTexts(1, "1 0 0 before a partition")
-		time.Sleep(2 * maxSteadyInterval)
-		node.commitEmptyBlocks(2)
-		node.deliverTexts(1, "2 0 0 old")
-		node.commitEmptyBlocks(replicationBlocks)
-		node.deliverTexts(1, "3 0 0 new")
-		node.runWork()
-		require.Empty(t, node.submitAny("1 0 0 before a partition", "2 0 0 old", "3 0 0 new"))
-		require.Equal(t, []string{"1 0 0 before a partition", "3 0 0 new"}, listEntryTexts(node.echoEntries()))
-		require.NotNil(t, node.GetStatus(hashText("2 0 0 old")).Transaction)
-		node.commitEmptyBlocks(minResendBlocks)
-		require.Contains(t, listEntryTexts(node.takeEntries()), "2 0 0 old")
-	})
 }
 
 func TestHalfFullPoolEvictsGapsAndLowFeesOfOtherOrigins(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -32,10 +31,6 @@ func (n *noncePool) applyBlock(state *chain.State, block Block, isCurrent bool) 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.startBlock(state, isCurrent)
-	if !isCurrent || time.Since(n.blockTime) > maxSteadyInterval {
-		n.steadySince = n.clock + 1
-	}
-	n.blockTime = time.Now()
 	blockBytes := 0
 	for index, hash := range block.Hashes {
 		blockBytes += len(block.Transactions[index])

@@ -207,7 +207,7 @@ func (s *streamPool) skipBlocks(state *chain.State) {
 	defer s.mutex.Unlock()
 	for _, pending := range s.items {
 		if pending.isDelivered = false; pending.isSubmitted() {
-			s.suspendItem(pending, s.height)
+			s.suspendItem(pending)
 		} else if pending.local == nil && !pending.isRemoved {
 			s.removeItem(pending)
 		}

@@ -104,8 +104,7 @@ func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, a
 		admitted = s.addItem(bytes.Clone(transaction), hash)
 	}
 	s.applyCheck(admitted, result.Response)
-	s.acceptItem(admitted)
-	s.submitItem(admitted, 0)
+	s.acceptItem(admitted, 0)
 	return result
 }
 
@@ -121,8 +120,7 @@ func (s *streamPool) precheckLimits(transaction []byte, hash chain.Hash, areLane
 	case !s.localUsage.hasRoomFor(transaction, s.getLocalLimit()):
 		return s.describeFullPool()
 	case known != nil && known.refusalCount == 0:
-		s.acceptItem(known)
-		s.submitItem(known, 0) // The client's next ones must follow it.
+		s.acceptItem(known, 0)
 		return ErrDuplicate
 	case known != nil:
 		s.removeItem(known) // At its position, the application has refused it.
