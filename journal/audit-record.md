@@ -18,6 +18,16 @@
 
 A signature has 64 bytes, and the segment's base64 makes that 85.
 
+**Cost.** `bench signer --rows two-nodes/haltsafe`, which signs 3,000 votes a second, alternated with a build that records no signature, on four cores of a busy host:
+
+| Runs | p99 with, ms | Without | CPU per signature with, µs | Without |
+|---|---|---|---|---|
+| Four of 11 s | 20.8, 18.6, 22.2, 21.9 | 20.2, 19.5, 18.4, 18.9 | 249, 233, 225, 213 | 211, 203, 199, 196 |
+| Three of 4 s | 23.5, 21.9, 21.8 | 18.3, 17.1, 14.0 | 277, 263, 270 | 258, 250, 223 |
+
+At saturation the noise was larger than the difference: 12,000 to 16,900 signatures a second with it, and 11,500 to 16,600 without. No request was refused or unanswered.
+10,000 keys at a block a second would send 2.5 MB a second to each peer, by arithmetic. That was not run.
+
 **Cursor.** It is a file with an offset for each segment. One position for each replica would skip entries: after a replacement or a partition, the copy of an
 earlier segment can still grow.
 

@@ -10,6 +10,8 @@
 its private key signs for a later chain. They report it. The key stays fenced on the target, so a wrong guess costs votes and no safety. A source that has
 restarted knows no claim of such a key, and passes on its mark instead.
 
+The rule for a later chain was [withdrawn](maintenance-and-monitoring.md): it also omitted a live chain whose nodes were down.
+
 **Rejected.** Omitting every key without a node: a recovery's nodes get their credentials one at a time. A flag: the ordinary command would still fail.
 
 **Wrong guess.** The first version took the order of a reused key's entries from the target, and the recovery still failed. It now comes from the source.

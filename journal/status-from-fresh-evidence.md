@@ -23,5 +23,5 @@
 - Letting `key remove` ignore a signed claim when the known claims are stale. A target in mid-migration without a node looks the same, so it still refuses, with the true reason.
 
 **Limits.** A replica of 0.3.0 reports no age, so its view counts as fresh. A responsive but isolated node looks like a halted
-chain, unless another RPC or the mark refutes it. A jailed key without a node cannot be told from a rotated one. A replica's
+chain, unless another RPC or the mark refutes it. A jailed key without a node cannot be told from a rotated one, so both [now give a warning](maintenance-and-monitoring.md). A replica's
 metrics and `/readyz` share predicates with the status, but not its phase, which needs the replies of all replicas.

@@ -59,6 +59,9 @@ func decidePhase(key KeyReport) Phase {
 	return PhaseIdle
 }
 
+// hasLeft reports whether a key in the phase has been given up, or belongs to another cluster.
+func (p Phase) hasLeft() bool { return p == PhaseLeaving || p == PhaseElsewhere }
+
 // isInService reports whether a key in the phase has voting power here, or may have.
 func (p Phase) isInService() bool {
 	return p != PhaseElsewhere && p != PhaseUnstaked && p != PhaseUnused && p != PhaseInactive

@@ -65,7 +65,7 @@ func (s *Status) applyRedundancy() {
 	s.SurvivesFailure = protocol.IsMajority(healthyCount-1, len(s.Replicas))
 	s.maySurviveFailure = s.SurvivesFailure
 	for _, key := range s.Keys {
-		if !key.Moved && key.Phase != PhaseInactive && key.SpareReplicaCount == 0 {
+		if !key.Phase.hasLeft() && key.Phase != PhaseInactive && key.SpareReplicaCount == 0 {
 			s.SurvivesFailure, s.maySurviveFailure = false, s.maySurviveFailure && key.mayHaveSpare
 		}
 	}

@@ -158,12 +158,12 @@ func mayHaveSigned(contents *registry.Registry, key registry.Key) bool {
 // That a key has moved proves no copy: the other cluster may have removed it, and the claims here may be stale.
 func (r KeyReport) checkRemovable(hasCopy, mayHaveSigned bool) error {
 	switch {
-	case r.Leaving || r.hasPendingClaim && !r.hasStaleClaims:
+	case r.Phase == PhaseLeaving || r.hasPendingClaim && !r.hasStaleClaims:
 		return fmt.Errorf("key %q is migrating: repeat `haltsafe key migrate` or `export` until it succeeds", r.Name)
 	case r.hasPendingClaim && hasCopy:
 		return fmt.Errorf("whether key %q is migrating is unknown, because its claims are stale: connect a caught-up node",
 			r.Name)
-	case !r.Moved && r.NodeCount > 0:
+	case !r.Phase.hasLeft() && r.NodeCount > 0:
 		return fmt.Errorf("key %q is in use by %d nodes of this cluster: migrate it, or stop them first",
 			r.Name, r.NodeCount)
 	case hasCopy || r.isUnused() && !mayHaveSigned:

@@ -63,7 +63,7 @@ func (s Status) describeVerdict() string {
 	if !s.HasAnswer() {
 		return fmt.Sprintf("Cluster %s: UNKNOWN. No replica has reported its keys.", s.Cluster)
 	}
-	keyCount := s.countKeys(func(key KeyReport) bool { return !key.Moved })
+	keyCount := s.countKeys(func(key KeyReport) bool { return !key.Phase.hasLeft() })
 	text := fmt.Sprintf("%d of %d keys signing", s.countKeys(func(key KeyReport) bool { return key.Signing }), keyCount)
 	if count := s.unlistedKeyCount + s.countPhase(PhaseUnknown); count > 0 {
 		text += fmt.Sprintf(", and %d unknown", count)
@@ -79,7 +79,7 @@ func (s Status) describeVerdict() string {
 }
 
 func (s Status) describeRedundancy() string {
-	isFenced := func(key KeyReport) bool { return !key.CanSign && !key.Moved && key.Phase != PhaseInactive }
+	isFenced := func(key KeyReport) bool { return !key.CanSign && !key.Phase.hasLeft() && key.Phase != PhaseInactive }
 	switch {
 	case s.countKeys(isFenced) > 0:
 		return ""
@@ -129,8 +129,9 @@ func (s Status) listReplicaRows() (rows [][]string) {
 
 func (s Status) listKeyRows() (rows [][]string) {
 	rank := func(key KeyReport) int {
+		isHere := !key.Phase.hasLeft()
 		return slices.Index(
-			[]bool{key.isFailing(), !key.Signing && !key.Moved, len(key.Fences) > 0 && !key.Moved, true},
+			[]bool{key.isFailing(), !key.Signing && isHere, len(key.Fences) > 0 && isHere, true},
 			true,
 		)
 	}

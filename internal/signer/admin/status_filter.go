@@ -19,6 +19,11 @@ func (a *Admin) FilterStatus(ctx context.Context, names, chainIDs []string) erro
 	if !a.options.IsReadOnly {
 		panic("the status of an Admin that can change the cluster must cover every key")
 	}
+	// A second exchange of the registry takes a second at 10,000 keys, and only finds keys that this home lacks.
+	if isNamed, err := findKeyIDs(a.GetRegistry(), names); err == nil && len(chainIDs) == 0 {
+		a.statusKeys = isNamed
+		return nil
+	}
 	reader := a.newReader()
 	reader.refreshView(ctx)
 	contents := reader.GetRegistry()
