@@ -17,7 +17,7 @@ var (
 	ErrNoBackup         = errors.New("no peer has confirmed a backup")
 	ErrNotSaved         = errors.New("node cannot write transactions to its disk")
 	ErrMissingBlocks    = replay.ErrMissingBlocks
-	ErrTooLarge         = errors.New("transaction is too large")
+	ErrTooLarge         = errors.New("tx too large") // The Cosmos SDK matches this text.
 	ErrDuplicate        = errors.New("transaction is already in the mempool")
 	ErrCommitted        = replay.ErrCommitted
 	ErrNonceTaken       = errors.New("another transaction of the sender has this nonce")
