@@ -78,8 +78,13 @@ silent since before the last commit. Only `TestProposersThatFailTogetherCostOneT
 | `jisoo-internet.json` in 82 s: killed primaries, a power loss of dc-a, throttled primaries, throttled outsiders | 0.99 | 100% | 1.2 |
 | The first 35 s of `dark-stake.json`, with the onset | 0.97 | 100% | 4.0 |
 | The layout of `jisoo-internet.json` for 30 s. 125 small validators with 26% of the power withhold | 1.00 | 100% | 1.8 |
+| The same for 40 s. 15 large validators with 30% withhold, their own proposals too | 0.97 | 100% | 2.6 |
+| `peak.json` in 42 s, with its cut and power loss, at 10,000 tx/s. It **failed** with 8,230 tx/s, and 60,926 refusals | 0.98 | 100% | 1.8 |
 | `cut-on-slow-links.json` | 1.00 | 100% | 1.2 |
 | Its layout at 1,000 tx/s, with three kills of three large validators and three power losses of dc-a | 1.00 | 100% | 1.8 |
+| Its layout at 1,000 tx/s, 12 Mbit/s and 3% loss, with two kills, a power loss and a regional cut. One key per node, and nine | 0.99 | 100% | 1.9 |
+
+On real processes, with the 12 validators of `smoke.json`, two were killed five times. Round 1 committed in each of the three heights that we saw lose their proposer, within 1.6 s.
 
 ## Open faults
 
