@@ -32,6 +32,11 @@ def check_sync():
     validator.send_signal(signal.SIGCONT)
     wait_until(lambda: nodes[0].get_height() > 40 or not nodes[0].is_running(), 60)
     has_synced = nodes[0].get_height() > 40
+    if not has_synced and nodes[0].is_running():
+        nodes[0].send_signal(signal.SIGQUIT)
+        wait_until(lambda: not nodes[0].is_running(), 10)
+        print(Path("validator.log").read_text()[-2000:], Path("first.log").read_text())
+        raise RuntimeError("the node neither synced nor exited; its stacks are above")
     return has_synced, "the node synced" if has_synced else Path("first.log").read_text().splitlines()[-1]
 
 
