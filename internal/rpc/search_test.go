@@ -212,3 +212,24 @@ func TestIndexOfOtherBlocksIsRebuilt(t *testing.T) {
 		})
 	}
 }
+
+func TestLongSearchesAreLimited(t *testing.T) {
+	node := startTestNode(t, 1, enableEventIndex)
+	node.commitTransferBlocks(2)
+	node.requireMatchCount(4, transferQuery)
+	// Each search has used up its first time slice.
+	runSearch := func(timeout time.Duration) error {
+		request := &eventSearch{server: node.server, pageSize: 1, deadline: time.Now().Add(timeout)}
+		query, err := node.server.compileQuery(search.Transactions, transferQuery+" AND tx.height <= 2")
+		require.NoError(t, err)
+		return node.server.indexer.database.Read(func(database *pebble.DB) error {
+			_, err := request.readPage(database, query)
+			return err
+		})
+	}
+	require.ErrorContains(t, runSearch(0), "search has not ended within 10s")
+	for range maxLongSearches {
+		node.server.indexer.longSearchSlots <- struct{}{}
+	}
+	require.ErrorContains(t, runSearch(time.Hour), "16 long searches are running")
+}

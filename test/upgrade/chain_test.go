@@ -165,6 +165,7 @@ func testChainContinuesAfterAnUpgradeInMidHeight(t *testing.T, release string) {
 	lockedHeight, lockedHash := n.killInMidHeight()
 
 	installUpgrade(t, n.Shell)
+	n.Run(`sed -i 's/^\[rpc\]$/&\nindex_events = true/' node4/config/node.toml`)
 	n.startNode(archiveIndex)
 	if release == firstRelease {
 		n.startWithWrongPin()
@@ -172,6 +173,7 @@ func testChainContinuesAfterAnUpgradeInMidHeight(t *testing.T, release string) {
 		n.startValidators()
 	}
 	n.requireActivation(lockedHeight, lockedHash)
+	n.requireSearchableHistory(release, lockedHeight)
 	for index := range validatorCount {
 		require.Equal(t, expectedFunds, n.readFunds(index))
 	}
@@ -201,6 +203,20 @@ func testChainContinuesAfterAnUpgradeInMidHeight(t *testing.T, release string) {
 	n.kill["signer0/a"]()
 	n.waitUntilAllKeysSign()
 	n.requireNoConflictingSignature()
+}
+
+// requireSearchableHistory searches the blocks below upgradeHeight, of which the first release stored too few events.
+func (n *network) requireSearchableHistory(release string, upgradeHeight int64) {
+	query := fmt.Sprint("transfer.amount > 0 AND tx.height < ", upgradeHeight)
+	shell.WaitUntil(n.t, "the archive has indexed its blocks", func() bool {
+		found, err := n.getClient(archiveIndex).TxSearch(n.t.Context(), query, false, nil, nil, "")
+		if release == firstRelease {
+			require.Error(n.t, err)
+			return strings.Contains(err.Error(), "sync a new archive")
+		}
+		require.True(n.t, err != nil || found.TotalCount > 0, "query %s has no match", query)
+		return err == nil
+	})
 }
 
 // stopAtHaltHeight restarts every node with a halt height in blockCount blocks, and kills all processes there.
