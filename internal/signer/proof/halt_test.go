@@ -301,3 +301,23 @@ func FuzzVerifyEvidence(f *testing.F) {
 		require.Error(t, err)
 	})
 }
+
+// BenchmarkHaltProofsOfAllKeys verifies on one replica the evidence of 2,000 keys that are all the chain's validators.
+func BenchmarkHaltProofsOfAllKeys(b *testing.B) {
+	const keyCount = 2000
+	c := newChain(slices.Repeat([]int64{1}, keyCount)...)
+	c.CommitBlock(nil)
+	requesters := make([]proof.Requester, keyCount)
+	for index := range requesters {
+		requesters[index] = proof.Requester{Validator: c.State.Validators.At(index).PublicKey, Nonce: 7}
+	}
+	attestation := prooftest.NewAttestation(continuous, chain.Position{Height: 1})
+	encoded := c.EncodeEvidence(c.Attest(prooftest.NewChallenge(requesters...), attestation), noCertificate)
+	for b.Loop() {
+		height := verifyLatest(b, c)
+		for _, requester := range requesters {
+			_, err := proof.VerifyHalt(height, requester, encoded)
+			require.NoError(b, err)
+		}
+	}
+}
