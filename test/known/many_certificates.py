@@ -1,4 +1,4 @@
-"""Every exchange carries the whole registry, so with 30,000 certificates a replica exceeds 200 MiB. CONTROL=1 issues 120."""
+"""Every exchange encodes or decodes the whole registry, so with 30,000 certificates a replica exceeds 200 MiB. CONTROL=1 issues 120."""
 import re
 
 from harness.native import *
