@@ -19,3 +19,7 @@ A lookup still reads a 65,536th of all entries, and scans the list of segments i
 
 A pruning node does not merge: its lookups are bounded by `retain_blocks`, and a validator has no processor time to spare.
 The index files stay the source of truth, so a lookup falls back to them while the database is closed, behind or being rebuilt.
+
+The first version kept the database in `blocks/hashes/`, where the pool already has its record of committed transactions. An archive
+with an external application could have deleted that record as a corrupt index. A search for tests that touch `data/blocks` revealed it
+before any release. The directory is now `blocks/lookup-index/`, and the test requires that the other one stays untouched.

@@ -25,7 +25,7 @@ import (
 //	'e' the first 16 bits of a hash, a group    for each entry, the next 32 bits and its height as a varint
 //	's' a segment's name, its last height       empty; written after all entries of its group
 const (
-	hashIndexName    = "hashes"
+	hashIndexName    = "lookup-index"
 	hashIndexVersion = 1
 	// A lookup reads the index files of an incomplete group in under a millisecond.
 	segmentsPerGroup   = 16

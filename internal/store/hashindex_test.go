@@ -51,10 +51,16 @@ func TestArchiveLookupReadsNoSegmentIndex(t *testing.T) {
 	entries.commitThrough(t, target, 38)
 	require.NoError(t, target.SkipTo(store.Checkpoint{State: entries[40].State, Commit: entries[40].Commit}))
 	entries.commitThrough(t, target, 49)
+	// The node keeps the pool's record of committed transactions here.
+	const poolDirectory = storePath + "/hashes"
+	require.NoError(t, disk.MkdirAll(poolDirectory, 0o700))
 	stop := startHashIndex(t, target)
 	// The active segment remains, the one that lacks the skipped heights, and a group that the repair will complete.
 	waitForUnmergedCount(t, target, 2+15)
-	_, err := target.FindTransactions(entries[39].TransactionHashes[0])
+	names, err := disk.List(poolDirectory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+	_, err = target.FindTransactions(entries[39].TransactionHashes[0])
 	require.ErrorIs(t, err, store.ErrDamaged)
 	require.NoError(t, target.Repair(entries[38].State, entries[39:41]))
 	entries.requireContent(t, target)
