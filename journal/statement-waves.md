@@ -52,6 +52,20 @@ half due joins any write, so asking for it earlier made every write carry one.
 
 The models in `spec/` and the simulator assume only that a challenge and its veto arrive within two rounds. They have no routes, and did not change.
 
+## Whole runs
+
+Virtual time at small-machine costs. The scenarios were shortened to outages of 9 or 10 s.
+
+| Run | First commit after the return; fourth, s | Median core: live; halted, % |
+|---|---|---|
+| `seventy-return-internet.json`, 70 restored validators; two runs | 2.9 and 2.8; 6.6 and 5.1 | 25; 23 to 24 |
+| The same with the whole operator restored silently; three runs, the last at `2eb6c1c7` | **6.4**, 3.5 and 4.5; 9.5, 7.0 and 7.6 | 25; 14 to 27 |
+| `thousand-internet.json` at 300 tx/s, 350 validators return; one run at `8200ae64` | 7.2; not within the 10 s that remained | 19; 18 to 19 |
+
+A halt does not raise CPU time, but **it still raises bytes**: at 1,060 nodes the median one received 3.6 Mbit/s, against 2.4 in the 5 s that ended with the power loss. A count by protocol at 260 nodes
+gave statements about as many bytes as votes have on a live chain. Most of the rest were lanes, which kept carrying resubmitted transactions. During the halt proof at 1,060 nodes,
+the median core was at 58% and the busiest at 100%, 58 points of it for packets. That node is probably the collector. A longer delay for directed messages, now 5 ms, was not tried.
+
 ## Wrong guesses
 
 - **A node that sees a live chain can limit challenges.** `spec/veto.pml` says otherwise: the original's node may be applying old blocks at full pace while the
@@ -68,9 +82,10 @@ The models in `spec/` and the simulator assume only that a challenge and its vet
 - Flooders that mark their messages as vetoes get 6 a second for each of up to 8 nodes per validator, on a live chain too. No limit may delay a veto.
 - A peer that lies about distances can drop claims, evidence and monitor reports.
 - The relays let a congested primary hand its proposals to its standby. The mesh has no congestion flag, so the configured roles always apply.
-- `bare-quorum-slow-links.json` resumes after 24 to 26 s in virtual time, against a goal of 15. Over its round trips of 1.2 s, a wiped node needs 5.7 s to catch up, the halt proof
+- `bare-quorum-slow-links.json` resumes after 20.6 to 28.7 s in seven runs in virtual time (relays: 23.1 to 26.5 in four), against a goal of 15. Over its round trips of 1.2 s, a wiped node needs 5.7 s to catch up, the halt proof
   6.5 s more, each of three skipped rounds 2.8 s, and the round that commits 5.3 s. Only skipping several rounds with one signature could come close.
 - `congested-bare-quorum.json` needs four nodes whose links of 4 Mbit/s cannot carry the load. They fell 20 blocks behind, and were still behind 32 s into the halt. Up to 512 KiB of batches
   waited at each of 20 peers, and delayed the statuses by 25 s, so the nodes did not learn that they were behind and kept following lanes. Closing a peer's window for batches
-  while they queue gave one failure at 32 s and two resumptions within 30 s; also taking the height from statements gave 27.1, 27.2, 28.5 and 30.7 s. The relays need 11 to 20 s.
+  while they queue gave one failure at 32 s and two resumptions within 30 s; also taking the height from statements gave 27.1, 27.2, 28.5 and 30.7 s. **The whole scenario still fails**, with 32.0 s at `2eb6c1c7`
+  and only two commits in its last 45 s, whose rounds miss prevotes. The relays needed 11 to 20 s with real processes.
   What is left is the 4 MB that peers send before their windows close. A slow start of each window would bound that, and was not tried.
