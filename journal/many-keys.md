@@ -51,8 +51,15 @@ all keys of its node, with exceptions for those that differ, and one request goe
 ## Results
 
 [The performance page](../docs/performance.md#many-keys-on-one-node) has the figures. With 60 keys per node, these passed on the mesh:
-`clone`, `split-votes`, the four other migrations, all of `scenarios/recovery`, and the 49 files of `scenarios/adverse` and its `generated`
+`seventy-return`, `clone`, `split-votes`, the four other migrations, all of `scenarios/recovery`, and the 49 files of `scenarios/adverse` and its `generated`
 directory in which a site has more than one key. Those with a clone ran as real processes, and the rest in virtual time, once each.
 `pointed-before-migration` and `uninformed-source` stalled on an earlier commit of the mesh, and passed in both layouts on a later one.
+
+The simulator passed 4,000 seeds with many keys before recovery messages were batched, and 2,999 of 3,000 after. Seed 15130 stalls: both clusters
+of a halted migration are rolled back, and two of three keys stay fenced although the command repeats. 1,200 further seeds of that profile
+passed in each layout, so we do not know whether it needs a shared node.
+
+On four cores that a virtual-time run shared, `migration-600` started in 8.8 to 10.3 s and moved the keys in 4.0 to 4.9 s in three runs. On an earlier
+commit and beside a test suite, that took 15.7 and 9.3 s. No key missed a block.
 
 A key that was rotated on a running pair missed its first block, at which it has one unit of power and no claim yet. The old key signed that block.
