@@ -80,6 +80,14 @@ A client that waits for each answer paid both periods. While the lanes are nearl
 - A seed alone does not protect the draw: it is public for a whole term, and keys can be rotated. So keys that are newer than the seed rank last.
 - Queues by price, and eviction, were not built. A cheap entry may have been accepted, and its successors wait for it whatever they pay.
 
+## Admission after a site's return
+
+peak.json at 260 small machines, with a power loss from 10 to 18 s, in one run. The rate limit falls from 3.4 to 1.4 MB/s, and stays below 2.3 to the
+end at 32 s: 6,994 transfers a second from 18 s on. The guess was that the 60 nodes that catch up set the limit with their load. Counting them as idle
+lowered the owners' measured load by at most 0.07, and mostly by 0.01 or less, so that was not kept. The other nodes are at 0.83 with 10,000 transfers a second
+before any fault. The limit had begun to fall before the return, at a load of 0.92, and the load then stays at 0.70 to 0.86 for two thirds of the bytes.
+So the limit follows real load, and the cause to look for is the packets of repairs and catch-up.
+
 ## Open problems
 
 - Acceptance misses 0.6 s after a step of the load and with mixed sizes. CPU exceeds its budgets; about half of it is packets.
