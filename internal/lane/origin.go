@@ -83,7 +83,7 @@ func (o *origin) appendTransaction(transaction []byte, price Price) stream.Seque
 }
 
 func (o *origin) scheduleFlush() {
-	period := submitPeriod
+	period := o.mesh.Self.ScaleDuration(submitPeriod)
 	if o.acceptedSequence == o.sealedSequence && o.stream.GetLastSequence() > o.sealedSequence &&
 		o.capacity.isNearlyIdle() {
 		period = idleSubmitPeriod

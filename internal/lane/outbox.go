@@ -148,7 +148,8 @@ func (o *outbox) sendSubmission(lane candidate, outgoing []*outgoingEntry, price
 		digest := computeDigest(lane.Lane, header, entries)
 		for _, entry := range outgoing {
 			entry.lane, entry.digest, entry.queueDelay = lane.laneView, digest, queueDelay
-			entry.deadline = o.mesh.Now() + transferTime + time.Duration(1+entry.timeoutCount)*echoTimeout
+			timeout := o.mesh.Self.ScaleDuration(echoTimeout) + time.Duration(entry.timeoutCount)*echoTimeout
+			entry.deadline = o.mesh.Now() + transferTime + timeout
 		}
 	}
 	return isSent

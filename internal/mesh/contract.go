@@ -100,6 +100,14 @@ type Self struct {
 	UplinkRate float64
 	// Load is the recent utilization of the CPU or the uplink, whichever is higher, from 0 to 1.
 	Load float64
+	// Slowdown is zero unless the process waits for a processor. See ScaleDuration.
+	Slowdown float64
+}
+
+// ScaleDuration multiplies duration by 1 + Slowdown. Protocols apply it to the periods of their batches, so that less
+// CPU means fewer packets and signatures, and to the timeouts whose expiry causes more work.
+func (s *Self) ScaleDuration(duration time.Duration) time.Duration {
+	return duration + time.Duration(s.Slowdown*float64(duration))
 }
 
 // Link is what the transport knows of a peer.

@@ -21,6 +21,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/lane"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 	"github.com/haltsafe/haltsafe/internal/pool/replay/replaytest"
@@ -183,7 +184,7 @@ func openNodeOnHost(t testing.TB, options Options, host *p2p.Host) *testNode {
 	var err error
 	node.Pool, err = Open(options, Network{
 		Host: host, Post: node.postEvent, NewLanes: func(lane.Pool) lane.Service { return node.lanes },
-		OnBatch: func(batch.Reference, [][]byte, []chain.Hash) {},
+		OnBatch: func(batch.Reference, [][]byte, []chain.Hash) {}, ScaleDuration: new(mesh.Self).ScaleDuration,
 	})
 	require.NoError(t, err)
 	node.SkipTo(newState(node.getBlocks().GetHeight()))

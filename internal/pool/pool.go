@@ -66,6 +66,8 @@ type Network struct {
 	// Post runs an event in the loop of the lanes, in order. It never blocks.
 	Post     func(event func())
 	NewLanes func(lane.Pool) lane.Service
+	// ScaleDuration lengthens a period while the process lacks CPU time.
+	ScaleDuration func(time.Duration) time.Duration
 	// OnBatch gets all transactions of each delivered batch, within the loop. It may keep the slices, but not modify them.
 	OnBatch func(source batch.Reference, transactions [][]byte, hashes []chain.Hash)
 }
@@ -149,7 +151,7 @@ func (p *Pool) Run(ctx context.Context) error {
 		if p.resumeSuspended() != nil {
 			link.workSignal.Send()
 		}
-		pause, isProposer := workPause, p.isProposer()
+		pause, isProposer := link.network.ScaleDuration(workPause), p.isProposer()
 		if isProposer {
 			pause = proposerWorkPause
 		}

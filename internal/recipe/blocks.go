@@ -119,7 +119,7 @@ func (b *Blocks) FetchBlock(height int64, id chain.BlockID) {
 	}
 	block := b.trackBlock(blockKey{height, id})
 	if !b.isNeeded(block) { // Votes can overtake the proposal.
-		block.scheduleFetch(b.mesh.Now(), fetchDelay)
+		block.scheduleFetch(b.mesh.Now(), b.mesh.Self.ScaleDuration(fetchDelay))
 	}
 	block.isRequired, block.isDelivered = true, false
 	b.advanceBlock(block)
@@ -174,7 +174,7 @@ func (b *Blocks) startAssembly(stored *storedProposal) {
 		block.setRecipe(segments, blockBytes)
 		block.hasNewRecipe = true
 		if !block.hasSegment(segmentOmitted) {
-			block.scheduleFetch(b.mesh.Now(), fetchDelay)
+			block.scheduleFetch(b.mesh.Now(), b.mesh.Self.ScaleDuration(fetchDelay))
 		}
 	}
 }
@@ -211,7 +211,7 @@ func (b *Blocks) assembleBlock(block *trackedBlock) {
 	if writtenBytes := block.resolveSegments(&b.batches, getCommit); writtenBytes > 0 {
 		if !block.hasNewRecipe {
 			block.postponeFetch(b.mesh.Now(), writtenBytes)
-		} else if b.mesh.Self.Load > saturatedLoad {
+		} else if b.mesh.Self.Load > saturatedLoad || b.mesh.Self.Slowdown >= saturatedSlowdown {
 			block.postponeFetch(b.mesh.Now(), len(block.buffer)-writtenBytes)
 		}
 		if block.manifest == nil && block.isFilled() {

@@ -19,8 +19,9 @@ const (
 	fetchDelay    = 150 * time.Millisecond
 	maxFetchDelay = 600 * time.Millisecond
 	maxLaneLag    = 4 * time.Second
-	// A node above saturatedLoad may still be receiving earlier batches, so it counts what is missing as late.
-	saturatedLoad = 0.95
+	// A node at either of these may still be receiving earlier batches, so it counts what is missing as late.
+	saturatedLoad     = 0.95
+	saturatedSlowdown = 2
 	// It asks firstSourceCount peers, and all others if these lack a part after searchDelay.
 	firstSourceCount = 3
 	searchDelay      = 100 * time.Millisecond

@@ -11,7 +11,9 @@ import (
 
 const (
 	// flushInterval spaces the batches of votes that meet no threshold. Each costs a packet per subscriber.
-	flushInterval = 30 * time.Millisecond
+	// A slowdown raises it to at most maxFlushInterval, since a vote waits for it on each hop.
+	flushInterval    = 30 * time.Millisecond
+	maxFlushInterval = 60 * time.Millisecond
 	// An own precommit for a block goes to all peers, since the next block should record it whatever its power. Other
 	// votes go to minRecipientCount peers, and to one more for each recipientsPerTotalPower-th of the power.
 	minRecipientCount       = 8
@@ -151,7 +153,10 @@ func (v *Votes) broadcastGuardedVotes(state *heightState, groups []*chain.VoteGr
 	v.flushTimer.Reset(0)
 }
 
-func (v *Votes) scheduleFlush() { v.flushTimer.FireWithin(v.flushedAt + flushInterval - v.mesh.Now()) }
+func (v *Votes) scheduleFlush() {
+	interval := min(v.mesh.Self.ScaleDuration(flushInterval), maxFlushInterval)
+	v.flushTimer.FireWithin(v.flushedAt + interval - v.mesh.Now())
+}
 
 // verifyVotes verifies the pending votes that are required or would meet a threshold, and acts on the results.
 func (v *Votes) verifyVotes(state *heightState) {

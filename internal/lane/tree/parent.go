@@ -80,7 +80,7 @@ func (e *edge) computeHandicap() time.Duration {
 
 // scaleByDuplicates lengthens a timeout, because further subscriptions only add to the queues that cause duplicates.
 func (t *Trees) scaleByDuplicates(timeout time.Duration) time.Duration {
-	return time.Duration(float64(timeout) * (1 + duplicateBackoff*t.duplicateShare))
+	return max(t.mesh.Self.ScaleDuration(timeout), time.Duration(float64(timeout)*(1+duplicateBackoff*t.duplicateShare)))
 }
 
 // computeRepairTime returns when a repair may start over an edge that is ahead.

@@ -113,7 +113,7 @@ func (t *Trees) RemovePeer(peer *mesh.Peer) {
 }
 
 func (t *Trees) computeStatusInterval() time.Duration {
-	return time.Duration(len(t.mesh.GetPeers())) * statusGap
+	return time.Duration(len(t.mesh.GetPeers())) * min(t.mesh.Self.ScaleDuration(statusGap), 2*statusGap)
 }
 
 func (t *Trees) FollowLane(descriptor batch.Descriptor) {
@@ -165,6 +165,7 @@ func (t *Trees) DropLane(id batch.LaneID) {
 func (t *Trees) runMaintenance() {
 	now := t.mesh.Now()
 	t.maintenanceTimer.Reset(maintenanceInterval)
+	t.mesh.SetStatusInterval(t.computeStatusInterval())
 	t.store.expireRecords(now)
 	t.updateBudget(now - t.maintainedAt)
 	t.maintainedAt = now

@@ -48,7 +48,8 @@ func (r *registration) HandleStatus(from *mesh.Peer, section []byte) error {
 	}
 	gap := &r.feeds.peers[from.Index].gaps[r.index]
 	if gap.inventory == nil && r.IsMissing(from, section) {
-		gap.inventory, gap.dueAt = append([]byte{}, section...), max(r.feeds.mesh.Now()+repairDelay, gap.retryAt)
+		dueAt := r.feeds.mesh.Now() + r.feeds.mesh.Self.ScaleDuration(repairDelay)
+		gap.inventory, gap.dueAt = append([]byte{}, section...), max(dueAt, gap.retryAt)
 		r.feeds.repairTimer.FireWithin(gap.dueAt - r.feeds.mesh.Now())
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,6 +43,8 @@ type Loop struct {
 	jobs      queue
 	// stopped is closed once no event will run.
 	stopped chan struct{}
+	// sampledSelf is a recent copy of Mesh.Self.
+	sampledSelf atomic.Pointer[mesh.Self]
 
 	// These belong to the loop.
 	validators  *chain.ValidatorSet
@@ -50,7 +53,8 @@ type Loop struct {
 	sampledAt   time.Duration
 	sampledCPU  time.Duration
 	// sentBytes counts from sampledAt.
-	sentBytes int
+	sentBytes     int
+	slowdownMeter slowdownMeter
 }
 
 // New registers a mesh with host, which must not be running yet.
@@ -101,6 +105,11 @@ func (l *Loop) SetValidators(validators *chain.ValidatorSet) {
 	l.Post(func() { l.validators = validators })
 }
 
+// ScaleDuration is mesh.Self.ScaleDuration for any goroutine.
+func (l *Loop) ScaleDuration(duration time.Duration) time.Duration {
+	return l.sampledSelf.Load().ScaleDuration(duration)
+}
+
 // Run handles events and jobs until ctx ends.
 func (l *Loop) Run(ctx context.Context) {
 	var worker sync.WaitGroup
@@ -113,12 +122,14 @@ func (l *Loop) Run(ctx context.Context) {
 	})
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for armedDeadline := time.Duration(0); l.events.waitForCalls(ctx, timer.C); {
+	for armedDeadline, idleAt := time.Duration(0), time.Duration(0); l.events.waitForCalls(ctx, timer.C); {
 		l.Mesh.SetTime(time.Since(l.startedAt))
+		l.slowdownMeter.recordWake(idleAt, armedDeadline, l.Mesh.Now())
 		virtual.Charge(virtual.MeshEvent, 1+l.events.runCalls())
-		if deadline := l.Mesh.Flush(); deadline != armedDeadline {
+		deadline := l.Mesh.Flush()
+		if idleAt = time.Since(l.startedAt); deadline != armedDeadline {
 			armedDeadline = deadline
-			timer.Reset(deadline - time.Since(l.startedAt))
+			timer.Reset(deadline - idleAt)
 		}
 	}
 }
@@ -159,6 +170,7 @@ func (l *Loop) sampleHost() {
 	for _, peer := range l.Mesh.GetPeers() {
 		peer.Link = l.describeLink(l.connections[peer.ID])
 	}
+	l.sampledSelf.Store(new(*self))
 	l.sampleTimer.Reset(sampleInterval)
 }
 
@@ -166,6 +178,7 @@ func (l *Loop) sampleLoad() {
 	cpuTime, seconds := readCPUTime(), (l.Mesh.Now() - l.sampledAt).Seconds()
 	cpuSeconds := (cpuTime - l.sampledCPU).Seconds() / float64(virtual.GetThreadCount())
 	l.Mesh.Self.Load = min(max(cpuSeconds, float64(l.sentBytes)/l.Mesh.Self.UplinkRate)/seconds, 1)
+	l.Mesh.Self.Slowdown = l.slowdownMeter.updateSlowdown()
 	l.sampledAt, l.sampledCPU, l.sentBytes = l.Mesh.Now(), cpuTime, 0
 }
 

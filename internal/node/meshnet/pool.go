@@ -11,7 +11,7 @@ import (
 // OpenPool returns the node's pool, and registers its lanes. It is called once, before Run.
 func (n *Network) OpenPool(options pool.Options, blocks *store.Store) (*pool.Pool, error) {
 	return pool.Open(options, pool.Network{
-		Host: n.host, Post: n.loop.Post,
+		Host: n.host, Post: n.loop.Post, ScaleDuration: n.loop.ScaleDuration,
 		NewLanes: func(receiver lane.Pool) lane.Service {
 			lanes := lane.New(n.loop.Mesh, receiver, func(listener batch.Listener) batch.Transport {
 				return tree.New(n.loop.Mesh, listener)
