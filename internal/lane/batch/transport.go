@@ -29,7 +29,8 @@ type Transport interface {
 // Listener receives the events of a Transport. Package lane implements it.
 type Listener interface {
 	// HandleLane reports a lane that a peer announces and this node does not follow, and repeats that about once a
-	// second while the lane advances there. Nothing in descriptor is verified. An error disconnects the peer.
+	// second while the lane advances there. After DropLane, the peer must offer a later batch. Nothing in descriptor is
+	// verified. An error disconnects the peer.
 	HandleLane(descriptor Descriptor) error
 	// HandleBatch gets the batches of a followed lane once each, in order, with verified signatures and links. The
 	// first may have any sequence number, and so may one after a gap that no peer retains. An error is the owner's

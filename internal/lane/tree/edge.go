@@ -82,7 +82,17 @@ func (t *Trees) handleAnnouncement(from *neighbor, alias byte, payload []byte) e
 		followed.attachEdge(announced)
 		return nil
 	}
+	if t.isObsolete(announced) {
+		announced.reportAt = t.mesh.Now() // The next status can show a new batch.
+		return nil
+	}
 	return t.listener.HandleLane(announced.descriptor)
+}
+
+// isObsolete reports whether this node has dropped the lane, and the peer offers no later batch.
+func (t *Trees) isObsolete(announced *edge) bool {
+	dropped, isDropped := t.droppedLanes[announced.descriptor.Lane]
+	return isDropped && announced.tip <= max(dropped.tip, announced.expiredTip)
 }
 
 // attachEdge estimates the lead from the announcement, which spreads as a batch would. So a new lane's tree consists
@@ -117,7 +127,7 @@ func (t *Trees) reportLanes() {
 	for _, peer := range t.mesh.GetPeers() {
 		for _, announced := range t.neighbors[peer.Index].edges {
 			if announced == nil || announced.lane != nil || announced.reportAt > t.mesh.Now() ||
-				t.mesh.Now()-announced.advancedAt > stallTimeout {
+				t.mesh.Now()-announced.advancedAt > stallTimeout || t.isObsolete(announced) {
 				continue
 			}
 			announced.reportAt = t.mesh.Now() + reportInterval

@@ -264,3 +264,18 @@ func TestRouteSubmissionAroundCutLinkToOwner(t *testing.T) {
 		t.Fatalf("replies are %q, expected one", origin.replies)
 	}
 }
+
+func TestIgnoreAnnouncementOfDroppedLaneUntilItAdvances(t *testing.T) {
+	c := newGraphCluster(t, 3, [2]int{0, 1}, [2]int{0, 2})
+	owner, follower := c.members[0], c.members[1]
+	id := owner.extendLane(owner.openLane(), 1).Lane
+	c.requireDelivery(time.Second)
+	follower.Call(func() { follower.DropLane(id) })
+	delete(follower.delivered, id)
+	c.Connect(follower.Node, c.members[2].Node, nearRoundTrip)
+	if c.Run(3 * reportInterval); len(follower.lanes) > 0 {
+		t.Fatal("dropped lane is followed again without a new batch")
+	}
+	owner.extendLane(id, 1)
+	c.requireDelivery(2 * reportInterval)
+}

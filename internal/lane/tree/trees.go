@@ -10,6 +10,7 @@ package tree
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ const (
 	// risen for stallTimeout, or nodes would make each other follow a dead lane forever.
 	reportInterval = time.Second
 	stallTimeout   = 5 * time.Second
+	// A node remembers the tip of up to maxDroppedCount dropped lanes, each for droppedLifetime.
+	droppedLifetime = 5 * time.Minute
+	maxDroppedCount = 4096
 	// statusGap is the mean time between two statuses of a node, to any peers. A missing batch shows in the next
 	// status of any peer, so the time to detect it does not depend on the number of peers.
 	statusGap = 40 * time.Millisecond
@@ -49,6 +53,13 @@ type Counters struct {
 	GapCount int64
 }
 
+// droppedLane keeps a dead lane from circulating. Each node that follows it again announces it again, and with a full
+// table it also displaces another lane.
+type droppedLane struct {
+	tip       uint64
+	expiresAt time.Duration
+}
+
 // Trees is one node's part of all trees. It implements batch.Transport and mesh.Protocol.
 type Trees struct {
 	Counters Counters
@@ -58,6 +69,8 @@ type Trees struct {
 	// lanes are the followed ones, in the order of FollowLane.
 	lanes     []*lane
 	lanesByID map[batch.LaneID]*lane
+	// droppedLanes are reported again only once a peer offers a batch after their tip.
+	droppedLanes map[batch.LaneID]droppedLane
 	// neighbors is indexed by mesh.Peer.Index.
 	neighbors []*neighbor
 	store     store
@@ -84,7 +97,9 @@ func New(node *mesh.Mesh, listener batch.Listener) *Trees {
 }
 
 func newUnregistered(node *mesh.Mesh, listener batch.Listener) *Trees {
-	t := &Trees{mesh: node, listener: listener, lanesByID: map[batch.LaneID]*lane{}}
+	t := &Trees{
+		mesh: node, listener: listener, lanesByID: map[batch.LaneID]*lane{}, droppedLanes: map[batch.LaneID]droppedLane{},
+	}
 	t.pacingTimer = node.NewTimer(t.advanceCursors)
 	t.maintenanceTimer = node.NewTimer(t.runMaintenance)
 	t.maintenanceTimer.Reset(maintenanceInterval)
@@ -145,6 +160,9 @@ func (t *Trees) DropLane(id batch.LaneID) {
 		return
 	}
 	delete(t.lanesByID, id)
+	if earlier, isKnown := t.droppedLanes[id]; isKnown || len(t.droppedLanes) < maxDroppedCount {
+		t.droppedLanes[id] = droppedLane{max(earlier.tip, dropped.getTip()), t.mesh.Now() + droppedLifetime}
+	}
 	t.lanes = deleteElement(t.lanes, dropped)
 	t.sumRates()
 	dropped.repairTimer.Stop()
@@ -167,6 +185,7 @@ func (t *Trees) runMaintenance() {
 	t.maintenanceTimer.Reset(maintenanceInterval)
 	t.mesh.SetStatusInterval(t.computeStatusInterval())
 	t.store.expireRecords(now)
+	maps.DeleteFunc(t.droppedLanes, func(_ batch.LaneID, dropped droppedLane) bool { return dropped.expiresAt <= now })
 	t.updateBudget(now - t.maintainedAt)
 	t.maintainedAt = now
 	t.measureDuplicates()
