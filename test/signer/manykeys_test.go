@@ -110,6 +110,12 @@ func TestOneCredentialServesKeysThatAreAddedRemovedAndRevoked(t *testing.T) {
 
 	require.True(t, log.isFound.Load())
 	require.EqualValues(t, len(replicaNames), network.dialCount.Load())
+	// In a halt, the node would state that a connected key can vote.
+	waitUntil(func() bool {
+		return !slices.ContainsFunc(node.ListConditions(), func(key client.Condition) bool {
+			return key.IsConnected != slices.Contains(keys, key.Key)
+		})
+	})
 
 	issue("node=k1,k2")
 	waitUntil(func() bool { return len(node.ListKeys()) == 2 })

@@ -88,9 +88,10 @@ func (m *Multiplexer) getKeySigner(key chain.PublicKey) keySigner {
 	return keySigner{key: key, session: session.New(session.Config{})}
 }
 
-// getConnection returns nil unless link has a connection whose credential covers the key.
+// getConnection returns nil unless link has a connection that serves the key. One for several keys stays open if the
+// replica lacks some.
 func (s keySigner) getConnection(link *link) *transport.Connection {
-	if !s.session.HasEndpoint(link.endpoint) {
+	if !s.session.HasEndpoint(link.endpoint) || s.session.HasRefusedKey(link.endpoint) {
 		return nil
 	}
 	return link.connection

@@ -59,6 +59,13 @@ func (s *Session) RequestRecord(now time.Duration) {
 // HasEndpoint reports whether the session uses the connection at endpointID.
 func (s *Session) HasEndpoint(endpointID int) bool { return s.context.FindEndpoint(endpointID) != nil }
 
+// HasRefusedKey reports whether the replica at endpointID has answered with an error instead of a status, as it does
+// for a key that it lacks.
+func (s *Session) HasRefusedKey(endpointID int) bool {
+	endpoint := s.context.FindEndpoint(endpointID)
+	return endpoint != nil && endpoint.Status == nil && endpoint.LastError != ""
+}
+
 // IsCustodyElsewhere reports whether the replica at endpointID is known to be of a cluster that neither has the key's
 // custody nor is taking it, such as a prepared target or a former source.
 func (s *Session) IsCustodyElsewhere(endpointID int) bool {
