@@ -22,10 +22,11 @@ type activityTracker struct {
 
 type keyActivity struct {
 	signedTime, refusalTime time.Time
-	// signedPositions are the latest that the journal has, newest first. A key's nodes ask for the same ones.
-	signedPositions [8]chain.Position
-	refusal         string
-	missedHeight    int64
+	// signedMessages are the latest that the journal has, newest first. A key's nodes ask for the same ones. Positions
+	// would not do: the audit record must show a second message for one slot.
+	signedMessages [8]chain.Message
+	refusal        string
+	missedHeight   int64
 }
 
 func (t *activityTracker) getKey(id protocol.KeyID) *keyActivity {
@@ -69,12 +70,12 @@ func (s *server) recordSignature(id protocol.KeyID, node *nodeLink, vote *protoc
 	if vote.ID != 0 {
 		activity.signedTime = time.Now()
 	}
-	positions := activity.signedPositions[:]
-	if slices.Contains(positions, message.Position) {
+	recent := activity.signedMessages[:]
+	if slices.Contains(recent, message) {
 		return
 	}
-	copy(positions[1:], positions)
-	positions[0] = message.Position
+	copy(recent[1:], recent)
+	recent[0] = message
 	key, now := (*s.keys.Load())[id], s.Now()
 	s.audit.AddSignature(now, journal.Signature{
 		Key: key.Name, PublicKey: key.PublicKey, ChainID: key.ChainID, SignedMessage: vote.Signed, Node: node.name,

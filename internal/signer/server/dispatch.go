@@ -176,6 +176,13 @@ func (s *server) sendReplies(replies []routedReply) {
 		s.idleCollector.recordSignature()
 		s.Observer.ObserveSignatures(issued)
 	}
+	s.sendAndRecordFrames(replies, frames)
+}
+
+// sendAndRecordFrames sends each of frames to the node of the reply at its index.
+func (s *server) sendAndRecordFrames(replies []routedReply, frames []*protocol.ReplicaFrame) {
+	s.replyMutex.RLock()
+	defer s.replyMutex.RUnlock()
 	if node := replies[0].node; node.hasManyKeys {
 		node.send(frames...)
 	} else {

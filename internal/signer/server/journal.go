@@ -40,9 +40,13 @@ func (s *server) openJournal() {
 	s.journalCopiers = s.newJournalCopiers()
 }
 
-// closeJournal also delivers the last entries if ctx has ended. After a restart, the next incarnation does.
+// closeJournal also delivers the last entries if ctx has ended. After a restart, the next incarnation does. The
+// nodes' connections must be closed, so that no later reply reaches one.
 func (s *server) closeJournal(ctx context.Context) {
-	s.reportJournalResult(errors.Join(s.journal.Close(), s.audit.Close()))
+	s.replyMutex.Lock()
+	err := errors.Join(s.journal.Close(), s.audit.Close())
+	s.replyMutex.Unlock()
+	s.reportJournalResult(err)
 	if ctx.Err() != nil {
 		s.deliverLastEntries(ctx)
 	}
