@@ -91,6 +91,7 @@ func signMessage(m *mesh.Mesh, origin *identity.Identity, fields header, payload
 
 func (m *signedMessage) toMessage() Message {
 	return Message{
-		Topic: m.Topic, From: m.From, To: m.To, Payload: bytes.Clone(m.getPayload()), Origins: m.origin.Validators,
+		Topic: m.Topic, From: m.From, To: m.To, Payload: bytes.Clone(m.getPayload()), IsVeto: m.IsVeto,
+		Origins: m.origin.Validators,
 	}
 }

@@ -88,7 +88,7 @@ func (c *cluster) sendMessage(from *testNode, topic Topic, to chain.Address, pay
 
 func (n *testNode) countReceived(payload string) (count int) {
 	for _, message := range n.received {
-		if string(message.Payload) == payload {
+		if string(message.Payload) == payload && message.IsVeto == strings.HasSuffix(payload, "veto") {
 			count++
 		}
 	}

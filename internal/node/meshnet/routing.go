@@ -45,7 +45,9 @@ func (*router) setAppliedHeight(int64)                    {}
 
 func (r *router) deliverMessage(message routing.Message) {
 	queue, receive := &r.outsiderMessages, r.receivers[message.Topic]
-	if slices.Contains(message.Origins, message.To) {
+	isOwn := func(key chain.Address) bool { return slices.Contains(r.network.directory.Own.Validators, key) }
+	// The vetoes of several keys are addressed to all nodes.
+	if slices.Contains(message.Origins, message.To) || message.IsVeto && slices.ContainsFunc(message.Origins, isOwn) {
 		queue = &r.ownMessages
 	} else if identity.IsMember(r.network.directory.State, message.From) {
 		queue = &r.memberMessages
