@@ -31,7 +31,8 @@ func (n *node) isMesh() bool { return isMeshDefault || n.hooks.IsMesh }
 func (n *node) openSigner() (err error) {
 	options := client.MultiplexerOptions{
 		Standby: n.config.Standby, ChainID: n.genesis.ChainID, MaxKeyCount: 1,
-		Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer,
+		HasFixedKeys: !n.isMesh(), // On the relays, peers know the node by the key with which it has started.
+		Deliver:      n.handleSignerOutput, Hooks: n.hooks.Signer,
 		Links: proofenc.LinkSource{LoadAfter: n.loadLinkAfter, LoadRetained: n.loadRetainedLink},
 	}
 	if n.isMesh() {
@@ -102,14 +103,10 @@ func (n *node) setEndorsements(endorsements []*chain.Endorsement) {
 
 // reloadKeys follows a change of the credentials.
 func (n *node) reloadKeys() {
-	keys := n.signer.ListKeys()
 	if !n.isMesh() {
-		// Peers know the node by the key with which it has started.
-		if started := n.listKeys(); len(keys) > 0 && (len(started) == 0 || keys[0] != started[0]) {
-			n.env.Logger.Error("restart the node to vote with its new key", "key", keys[0])
-		}
 		return
 	}
+	keys := n.signer.ListKeys()
 	endorsements, err := n.listEndorsements(chain.PublicKey(n.host.ID()))
 	if err = errors.Join(err, n.announceEndorsements(endorsements)); err != nil {
 		n.env.Logger.Error("peers do not know every key of this node", "error", err)

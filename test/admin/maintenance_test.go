@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/node"
 )
 
 // The chain needs the key, so each new block shows that the key has signed.
@@ -43,4 +45,22 @@ func TestRunbookDrainsEachSite(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodeThatNeedsRestartForItsKeyCannotTakeOver(t *testing.T) {
+	if node.IsMeshDefault {
+		t.Skip("on the mesh, a running node votes with a new key")
+	}
+	d := newDeployment(t)
+	d.startCluster("main", replicaNames...)
+	d.configureChain(blockingPower)
+	d.Run("mv nodes/standby/config/signers credentials")
+	d.start("outsider", "primary", "standby")
+	d.waitForPrecommit()
+	d.waitForOutput("curl -s "+d.getURL("standby")+"/status | jq .result.sync_info.catching_up", "false")
+	// In a halt, the standby's height stays current.
+	d.stop("outsider")
+	d.Run("mv credentials nodes/standby/config/signers")
+	d.waitForOutput("cat logs/*-standby", "restart the node")
+	d.requireFailure("haltsafe signer check-stop --home $ADMIN --node primary --wait 2s", "may cost blocks")
 }

@@ -32,6 +32,9 @@ type MultiplexerOptions struct {
 	ChainID string
 	// MaxKeyCount limits the keys of all credentials together. Zero means no limit but that of each credential.
 	MaxKeyCount int
+	// HasFixedKeys refuses a later credential for a key that the home lacked at the start. The signer would otherwise
+	// count the node as one that votes for that key.
+	HasFixedKeys bool
 	// Deliver receives the outputs, one call at a time. Those that arise meanwhile are merged in order. It never runs on
 	// the stack of a Multiplexer method, and may call any of them.
 	Deliver func(Output)
@@ -86,6 +89,8 @@ type Multiplexer struct {
 	goroutines  sync.WaitGroup
 	// files is used only by the goroutine of Run.
 	files map[string]fileVersion
+	// fixedKeys is nil without MultiplexerOptions.HasFixedKeys.
+	fixedKeys map[chain.PublicKey]bool
 
 	mutex sync.Mutex
 	group *session.Group
@@ -129,6 +134,9 @@ func NewMultiplexer(home string, environment platform.Environment, options Multi
 			return nil, err
 		}
 		m.credentials[path] = credential
+	}
+	if options.HasFixedKeys {
+		m.fixedKeys = collectKeys(m.credentials)
 	}
 	m.group = session.NewGroup(session.Config{
 		ChainID: m.options.ChainID, Standby: options.Standby, Random: rand.Uint64() | 1, WallOrigin: environment.Now(),

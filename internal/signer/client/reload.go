@@ -100,6 +100,11 @@ func (m *Multiplexer) checkCredential(path string, credential Credential) error 
 	if credential.ChainID != m.options.ChainID {
 		return fmt.Errorf("%s is for chain %q, but this node is on chain %q", path, credential.ChainID, m.options.ChainID)
 	}
+	for _, key := range credential.ListKeys() {
+		if m.fixedKeys != nil && !m.fixedKeys[key] {
+			return fmt.Errorf("%s has the new key %v: restart the node to vote with it", path, key)
+		}
+	}
 	limit := m.options.MaxKeyCount
 	if limit == 0 {
 		return nil
