@@ -148,8 +148,8 @@ func (o *outbox) sendSubmission(lane candidate, outgoing []*outgoingEntry, price
 		digest := computeDigest(lane.Lane, header, entries)
 		for _, entry := range outgoing {
 			entry.lane, entry.digest, entry.queueDelay = lane.laneView, digest, queueDelay
-			timeout := o.mesh.Self.ScaleDuration(echoTimeout) + time.Duration(entry.timeoutCount)*echoTimeout
-			entry.deadline = o.mesh.Now() + transferTime + timeout
+			timeout := o.mesh.Self.ScaleDuration(echoTimeout/2) + echoTimeout/2 // Half of it is for the seal period.
+			entry.deadline = o.mesh.Now() + transferTime + timeout + time.Duration(entry.timeoutCount)*echoTimeout
 		}
 	}
 	return isSent

@@ -18,8 +18,6 @@ const (
 	// batchSpacing between them, and each at least one per maxSealPeriod.
 	batchSpacing  = 25 * time.Millisecond
 	maxSealPeriod = 200 * time.Millisecond
-	// maxScaledSealPeriod applies in a slowdown. It is below the echoTimeout of an origin that has none.
-	maxScaledSealPeriod = 400 * time.Millisecond
 	// maxEntriesBytes bounds the entries of a batch, and a submission.
 	maxEntriesBytes = batch.MaxBodyBytes - 1<<10
 )
@@ -100,7 +98,7 @@ func (o *owner) queueEntries(class stakeClass, entries []Entry, price Price, isC
 
 func (o *owner) scheduleFlush() {
 	period := min(time.Duration(o.countActiveLanes())*batchSpacing, maxSealPeriod)
-	o.timer.FireWithin(o.flushedAt + min(o.mesh.Self.ScaleDuration(period), maxScaledSealPeriod) - o.mesh.Now())
+	o.timer.FireWithin(o.flushedAt + o.mesh.Self.ScaleDuration(period) - o.mesh.Now())
 }
 
 // flushQueues checks all new entries together, and then seals.

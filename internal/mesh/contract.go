@@ -100,14 +100,19 @@ type Self struct {
 	UplinkRate float64
 	// Load is the recent utilization of the CPU or the uplink, whichever is higher, from 0 to 1.
 	Load float64
-	// Slowdown is zero unless the process waits for a processor. See ScaleDuration.
+	// Slowdown is zero unless the process waits for a processor. See ScaleBackgroundPeriod.
 	Slowdown float64
 }
 
-// ScaleDuration multiplies duration by 1 + Slowdown. Protocols apply it to the periods of their batches, so that less
-// CPU means fewer packets and signatures, and to the timeouts whose expiry causes more work.
+// ScaleBackgroundPeriod multiplies period by 1 + Slowdown, so that less CPU means fewer packets and larger batches.
+func (s *Self) ScaleBackgroundPeriod(period time.Duration) time.Duration {
+	return period + time.Duration(s.Slowdown*float64(period))
+}
+
+// ScaleDuration is ScaleBackgroundPeriod for a period or timeout that a client or a vote waits for. It at most doubles
+// duration, since clients that time out send their transactions again.
 func (s *Self) ScaleDuration(duration time.Duration) time.Duration {
-	return duration + time.Duration(s.Slowdown*float64(duration))
+	return min(s.ScaleBackgroundPeriod(duration), 2*duration)
 }
 
 // Link is what the transport knows of a peer.

@@ -217,8 +217,9 @@ func (t *table) announceChanges() {
 		}
 	}
 	t.changed = nil
+	maxDelay := time.Duration(len(t.mesh.GetPeers())) * t.mesh.Self.ScaleBackgroundPeriod(announcementGap)
 	for _, peer := range t.mesh.GetPeers() {
-		t.sendAnnouncement(peer, time.Duration(len(t.mesh.GetPeers()))*announcementGap, announcement)
+		t.sendAnnouncement(peer, maxDelay, announcement)
 	}
 }
 

@@ -57,7 +57,7 @@ func (p *Protocol) handleStatement(from *mesh.Peer, signer *identity.Identity, e
 	state.unverifiedBytes += len(encoded)
 	p.queuedCopies[copyKey{signer, string(encoded)}] = true
 	p.queue = append(p.queue, receivedStatement{statement, from, keys, isInDemand})
-	p.verificationTimer.FireWithin(verificationDelay)
+	p.verificationTimer.FireWithin(p.mesh.Self.ScaleBackgroundPeriod(verificationDelay))
 	return nil
 }
 
@@ -93,7 +93,7 @@ func (p *Protocol) verifyStatements() {
 	p.mesh.StartJob(func() { _, verdicts = p.directory.VerifyBatch(checks) }, func() {
 		p.isVerifying = false
 		if len(p.queue) > 0 {
-			p.verificationTimer.FireWithin(verificationDelay)
+			p.verificationTimer.FireWithin(p.mesh.Self.ScaleBackgroundPeriod(verificationDelay))
 		}
 		var valid []receivedStatement
 		start := 0

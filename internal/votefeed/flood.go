@@ -11,9 +11,7 @@ import (
 
 const (
 	// flushInterval spaces the batches of votes that meet no threshold. Each costs a packet per subscriber.
-	// A slowdown raises it to at most maxFlushInterval, since a vote waits for it on each hop.
-	flushInterval    = 30 * time.Millisecond
-	maxFlushInterval = 60 * time.Millisecond
+	flushInterval = 30 * time.Millisecond
 	// An own precommit for a block goes to all peers, since the next block should record it whatever its power. Other
 	// votes go to minRecipientCount peers, and to one more for each recipientsPerTotalPower-th of the power.
 	minRecipientCount       = 8
@@ -154,8 +152,7 @@ func (v *Votes) broadcastGuardedVotes(state *heightState, groups []*chain.VoteGr
 }
 
 func (v *Votes) scheduleFlush() {
-	interval := min(v.mesh.Self.ScaleDuration(flushInterval), maxFlushInterval)
-	v.flushTimer.FireWithin(v.flushedAt + interval - v.mesh.Now())
+	v.flushTimer.FireWithin(v.flushedAt + v.mesh.Self.ScaleDuration(flushInterval) - v.mesh.Now())
 }
 
 // verifyVotes verifies the pending votes that are required or would meet a threshold, and acts on the results.

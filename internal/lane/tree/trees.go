@@ -128,7 +128,7 @@ func (t *Trees) RemovePeer(peer *mesh.Peer) {
 }
 
 func (t *Trees) computeStatusInterval() time.Duration {
-	return time.Duration(len(t.mesh.GetPeers())) * min(t.mesh.Self.ScaleDuration(statusGap), 2*statusGap)
+	return time.Duration(len(t.mesh.GetPeers())) * t.mesh.Self.ScaleDuration(statusGap)
 }
 
 func (t *Trees) FollowLane(descriptor batch.Descriptor) {
@@ -175,8 +175,12 @@ func (t *Trees) DropLane(id batch.LaneID) {
 		detached.lane, detached.subscription, detached.cursor = nil, subscription{}, cursor{}
 		detached.reportAt = t.mesh.Now() + reportInterval
 	}
+	var maxDelay time.Duration
+	if t.mesh.Now()-max(dropped.followedAt, dropped.advancedAt) > stallTimeout {
+		maxDelay = mesh.MaxStatusInterval // No peer waits for a batch of a stalled lane.
+	}
 	for _, peer := range t.mesh.GetPeers() {
-		t.sendMessage(peer, 0, []byte{kindWithdrawal, dropped.alias})
+		t.sendMessage(peer, maxDelay, []byte{kindWithdrawal, dropped.alias})
 	}
 }
 

@@ -105,9 +105,9 @@ func (l *Loop) SetValidators(validators *chain.ValidatorSet) {
 	l.Post(func() { l.validators = validators })
 }
 
-// ScaleDuration is mesh.Self.ScaleDuration for any goroutine.
+// ScaleDuration is mesh.Self.ScaleBackgroundPeriod for any goroutine.
 func (l *Loop) ScaleDuration(duration time.Duration) time.Duration {
-	return l.sampledSelf.Load().ScaleDuration(duration)
+	return l.sampledSelf.Load().ScaleBackgroundPeriod(duration)
 }
 
 // Run handles events and jobs until ctx ends.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
 // recordWakes adds a sample interval with 40 timers, each late by delay.
@@ -35,4 +37,10 @@ func TestSlowdownIgnoresOwnWorkAndSinglePause(t *testing.T) {
 	require.Zero(t, meter.updateSlowdown())
 	meter.recordWake(0, time.Second, time.Minute)
 	require.Less(t, meter.updateSlowdown(), 1.0)
+}
+
+func TestSlowdownAtMostDoublesWhatClientsWaitFor(t *testing.T) {
+	self := mesh.Self{Slowdown: maxSlowdown}
+	require.Equal(t, 4*time.Second, self.ScaleBackgroundPeriod(time.Second))
+	require.Equal(t, 2*time.Second, self.ScaleDuration(time.Second))
 }

@@ -19,6 +19,8 @@ const (
 	// Reachability is reviewed every reachabilityInterval, and within reachabilityDelay of a statement.
 	reachabilityInterval = 500 * time.Millisecond
 	reachabilityDelay    = 100 * time.Millisecond
+	// delayPerSlowdown is the overload delay for each unit of mesh.Self.Slowdown.
+	delayPerSlowdown = 500 * time.Millisecond
 )
 
 // StatementHandler receives statements.
@@ -57,11 +59,17 @@ func newStatements(network *Network) *statements {
 	s.reachable.Store(new(chain.Bitmap))
 	s.reachabilityTimer = network.loop.Mesh.NewTimer(func() { s.updateReachability(false) })
 	s.protocol = statement.New(network.loop.Mesh, network.feeds, network.directory, statement.Options{
-		ReadClock: platform.ReadBootClock, DrawNonce: drawNonce, GetOverloadDelay: network.host.GetOverloadDelay,
+		ReadClock: platform.ReadBootClock, DrawNonce: drawNonce, GetOverloadDelay: s.getOverloadDelay,
 		GetAnswerAges: options.GetAnswerAges, RequestAnswers: options.RequestAnswers,
 		ClaimsAllReachable: options.ClaimsAllReachable, OnStatements: s.deliverStatements,
 	})
 	return s
+}
+
+// getOverloadDelay also follows the slowdown, since a busy mesh sends too few pings to measure its queues.
+func (s *statements) getOverloadDelay() time.Duration {
+	slowdownDelay := time.Duration(s.network.loop.Mesh.Self.Slowdown * float64(delayPerSlowdown))
+	return max(s.network.host.GetOverloadDelay(), slowdownDelay)
 }
 
 func drawNonce() (nonce chain.Hash) {
