@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -33,4 +34,20 @@ func TestWaitForMajorityTriesAgainAfterPause(t *testing.T) {
 	paused, err := Open(c.admin.home.Path, options)
 	require.NoError(t, err)
 	require.NoError(t, paused.waitForMajority(t.Context()))
+}
+
+// lateTimerContext has passed its deadline, but ends only when it is canceled.
+type lateTimerContext struct{ context.Context }
+
+func (lateTimerContext) Deadline() (time.Time, bool) { return time.Unix(0, 0), true }
+
+func TestPollThatFailsAtDeadlineReportsTimeout(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := pollUntilDone(lateTimerContext{ctx}, MigrateOptions{}, func() (map[string]string, error) {
+		time.AfterFunc(pollInterval, cancel)
+		return nil, os.ErrDeadlineExceeded
+	})
+	require.ErrorContains(t, err, "repeat the command to continue")
 }

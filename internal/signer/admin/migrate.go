@@ -190,6 +190,10 @@ func pollUntilDone(
 	var previous map[string]string
 	for {
 		waiting, err := advance()
+		// A dial fails at the deadline of ctx, before the timer of ctx has run.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+			<-ctx.Done()
+		}
 		if ctx.Err() == nil {
 			if err != nil || len(waiting) == 0 {
 				return err
