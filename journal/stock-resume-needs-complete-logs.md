@@ -20,6 +20,11 @@ discarding of the lease, so [a repeated recovery keeps the lease](bug-repeated-r
 `spec/resume.pml` models Haltsafe chains; the rule is in the `HALT` part of `spec/lease.pml`.
 The tests of three key holders restarted replicas on other listen addresses, which makes logs count as copies. They now keep the addresses.
 
+**Found afterwards, with the real binary.** One replica of 0.3.0 beside two upgraded ones granted a resume on deleted logs. Its peers adopted the
+lease, and the key prevoted a second block. The command now refuses such a replica (`TestResumeBesidePreviousReleaseIsRefused`); its status still advises the resume.
+A repeated `key reuse` initialized the key again unless it held a lease. After a restart in a halt, that made complete logs incomplete for good
+(`TestMockChain/RepeatedReuseKeepsLogsComplete`). It now spares logs with a lease if the entry has its first revision: at a later one, the key may have left and returned.
+
 **Cost.** Copying or moving two replicas at once, or `--no-history`, now has no remedy in the signer during a halt. The same holds between a growth and the key's next vote.
 `TestRandomAdministration` ends a run in that halt, if at least two logs were lost or moved.
 

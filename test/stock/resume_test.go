@@ -29,6 +29,18 @@ var resumeTests = map[string]func(*mockNetwork){
 	"ResumeKeepsShownLock":                 resumeWithShownLock,
 	"ShownLockKeepsLoggedBlock":            resumeWithLoggedAndShownLock,
 	"ResumeKeepsImportedBurn":              resumeWithinBurn,
+	"RepeatedReuseKeepsLogsComplete":       resumeAfterRepeatedReuse,
+}
+
+func resumeAfterRepeatedReuse(n *mockNetwork) {
+	const reuseScript = "haltsafe key reuse validator=provider --home cluster/admin --chain-id $CHAIN_ID --stock"
+	n.createChain(n.parseKey(n.Run("haltsafe key generate provider --home cluster/admin --chain-id other-1 --stock")), 1)
+	n.Run(reuseScript)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+	n.restartCluster("true")
+	n.Run(reuseScript)
+	n.resumeAtHeight("cluster")
 }
 
 func delayClaimAfterRecovery(n *mockNetwork) {

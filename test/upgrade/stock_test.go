@@ -16,6 +16,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
@@ -207,4 +208,31 @@ func TestRecoveryToPreviousReleaseIsRefused(t *testing.T) {
 		n.startReplicas("next", name)
 	}
 	require.Contains(t, n.Run(recoverKeys), "holds 1 keys")
+}
+
+// A replica of 0.3.0 grants a lease on lost logs, and its upgraded peers adopt that lease.
+func TestResumeBesidePreviousReleaseIsRefused(t *testing.T) {
+	n := newStockNetwork(t, thirdRelease)
+	initializeCluster(n.Shell, "main", n.GetHost(0))
+	n.startCluster("main")
+	n.generateKey()
+	mockChain := rpctest.NewChain(t, "stock-1", 1, rpctest.NewSigner(90), rpctest.NewValidator(n.key, 10))
+	mockChain.AddBlocks(4)
+	n.Run(fmt.Sprintf("haltsafe signer attach --home main/admin --key hub --replica a --privval tcp://%s:26659 --rpc %s",
+		n.GetHost(1), mockChain.StartServer(nil)))
+	n.killReplicas("main", "a", "b", "w")
+	n.Run("rm -r main/{a,b,w}/data")
+	n.startReplicas("main", "b")
+	installUpgrade(t, n.Shell)
+	n.startReplicas("main", "a", "w")
+	n.waitForReplicas("main", 3)
+	_, err := n.Try("haltsafe signer resume --home main/admin --chain-id stock-1 --height 4")
+	require.ErrorContains(t, err, "replica b runs a release before 0.4.0")
+}
+
+func (n *stockNetwork) waitForReplicas(cluster string, expectedCount int) {
+	shell.WaitUntil(n.t, "the replicas answer", func() bool {
+		status, _ := n.Try("haltsafe signer status --json --home " + cluster + "/admin") // fails unless it is ready
+		return strings.Count(status, `"reachable": true`) == expectedCount
+	})
 }

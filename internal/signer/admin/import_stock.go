@@ -16,7 +16,8 @@ import (
 type stockArrival struct {
 	KeyImport
 	key registry.Key
-	// isRepetition means that a recovery finds the key signing here, and its move recorded in the source's home.
+	// isRepetition means that a recovery finds the key signing here, and its move recorded in the source's home; or
+	// that a reuse finds the entry's first revision, which has therefore never left.
 	isRepetition bool
 }
 
@@ -44,8 +45,11 @@ func (a *Admin) planStockArrivals(
 	for id := range current.FindWatchedKeys() {
 		isChainWatched[current.Keys[id].ChainID] = true
 	}
-	for _, arrival := range arrivals {
-		key := arrival.key
+	for index := range arrivals {
+		arrival, key := &arrivals[index], arrivals[index].key
+		if arrival.source != nil && arrival.source.Cluster.ID == current.Cluster.ID {
+			arrival.isRepetition = key.Revision == 1
+		}
 		isRecovery := !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
 		isArriving := !key.Activated || isRecovery
 		needsEveryReplica, needsUpgrade = needsEveryReplica || isArriving, needsUpgrade || isRecovery
@@ -183,7 +187,7 @@ func (s stockArrival) listCommands(
 	}
 	switch {
 	case s.key.Activated:
-	case slices.ContainsFunc(statuses, holdsLease):
+	case slices.ContainsFunc(statuses, holdsLease), s.isRepetition && slices.ContainsFunc(statuses, hasLoggedLease):
 		last.Initialize.Members = listRetiredMembers(statuses)
 	default:
 		last.Initialize.Members, last.Transfer = members, s.transfer
@@ -192,6 +196,8 @@ func (s stockArrival) listCommands(
 }
 
 func isRetired(status *protocol.KeyStatus) bool { return status.Retired }
+
+func hasLoggedLease(status *protocol.KeyStatus) bool { return status.HasLoggedLease }
 
 func listRetiredMembers(statuses []*protocol.KeyStatus) []chain.ClaimMember {
 	members := make([]chain.ClaimMember, statuses[0].Replica.Count)
