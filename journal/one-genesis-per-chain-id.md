@@ -67,6 +67,14 @@ See `TestHomeWithResetKeepsStatedHeight`, `TestHomeWithUndoneResetSignsOnItsChai
   Likewise, a home from before a correction has no trace of the votes for the corrected genesis, if its own genesis is launched after all.
 - A disk snapshot that 0.3.0 wrote between a reset and its undo equals one from after a final reset, which must keep signing. The upgrade step deletes them.
 - Replicas follow a reset that the command line of 0.3.0 pins, since its registry entry equals one that they missed before the upgrade.
+- A migration or recovery carries the pin of each entry that moves, and none for the same private key's removed entries. A relaunch, a removal, a
+  recovery, and a `key reuse` under the former ID with another genesis signed 15 slots twice. Copying the former hash would protect one move only;
+  the removed entry would have to move too. That is not built.
+- A reset under 0.2.0 left its marks only in the logs, from which an upgraded replica copies them. A recovery from the admin backup of before the
+  upgrade signed 50 slots twice. That backup has `allows_reset` and no marks, but so has one after any pin with `--stop-signing`, and a refusal would
+  strand those keys. The upgrade step replaces the backups.
+- A CometBFT key has no pin. With deleted logs and a reset chain, it signed 40 of the first 90 heights again after the `--trust-rpc` that status advised.
+  Status now says that such a chain needs a new key.
 
 ## Reproductions of earlier bugs
 

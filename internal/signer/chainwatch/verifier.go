@@ -17,7 +17,8 @@ import (
 const cacheSize = 2 * lease.WindowSize
 
 var errUntrusted = errors.New("too few trusted validators have signed it; if the chain was relaunched, or the " +
-	"blocks between are pruned, run `haltsafe signer resume --trust-rpc`")
+	"blocks between are pruned, run `haltsafe signer resume --trust-rpc`; if it has restarted at lower heights " +
+	"under the same ID, use a new key instead, because one whose logs are lost would sign those heights again")
 
 // tip is a verified header, with the canonical commits before it. It is immutable.
 type tip struct {

@@ -141,8 +141,8 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 		return &Fence{
 			Missing: fmt.Sprintf("a lease, and the RPCs show block %d, below an earlier lease that ends before height %d",
 				height, h.replica.ClaimFloor.Height),
-			Remedy: "Let the node catch up. If the chain was reset under the same ID, run `haltsafe " + resume +
-				" --trust-rpc`, and restart all replicas",
+			Remedy: "Let the node catch up. A chain that was reset under the same ID needs a new key. Only if this key " +
+				"has never signed for that ID, run `haltsafe " + resume + " --trust-rpc`, and restart all replicas",
 		}
 	}
 	return &Fence{
