@@ -62,12 +62,20 @@ func (n *node) submitConflict(validatorIndex int, first, second chain.SignedMess
 // on the relays' path.
 func (h gossipHandler) handleRecovery(origin chain.Address, origins []chain.Address, payload []byte) {
 	// The session decodes payload under the lock that signing needs, and anyone can endorse a node of its own.
-	state := h.executor.State()
-	isValidator := slices.ContainsFunc([]*chain.ValidatorSet{state.LastValidators, state.Validators, state.NextValidators},
-		func(validators *chain.ValidatorSet) bool { return validators != nil && validators.GetPower(origin) > 0 })
-	if isValidator {
-		h.signer.HandleRecovery(append([]chain.Address{origin}, origins...), payload)
+	if origins = append([]chain.Address{origin}, origins...); includesValidator(h.executor.State(), origins) {
+		h.signer.HandleRecovery(origins, payload)
 	}
+}
+
+// includesValidator reports whether any of addresses is in the last, current or next validator set.
+func includesValidator(state *chain.State, addresses []chain.Address) bool {
+	for _, validators := range []*chain.ValidatorSet{state.LastValidators, state.Validators, state.NextValidators} {
+		hasPower := func(address chain.Address) bool { return validators.GetPower(address) > 0 }
+		if validators != nil && slices.ContainsFunc(addresses, hasPower) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h gossipHandler) handleStatements(statements []gossip.Statement) {
