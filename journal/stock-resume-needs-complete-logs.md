@@ -24,6 +24,8 @@ The tests of three key holders restarted replicas on other listen addresses, whi
 lease, and the key prevoted a second block. The command now refuses such a replica (`TestResumeBesidePreviousReleaseIsRefused`); its status still advises the resume.
 A repeated `key reuse` initialized the key again unless it held a lease. After a restart in a halt, that made complete logs incomplete for good
 (`TestMockChain/RepeatedReuseKeepsLogsComplete`). It now spares logs with a lease if the entry has its first revision: at a later one, the key may have left and returned.
+The command line of 0.3.0 exported a recovered key from upgraded replicas, which now refuse its retirement (`TestPreviousReleaseExportsNoRecoveredKey`).
+Replicas of 0.3.0 open an upgraded log and drop the recovery's height. That is a known issue: a new log version would prevent it, and is not built.
 
 **Cost.** Copying or moving two replicas at once, or `--no-history`, now has no remedy in the signer during a halt. The same holds between a growth and the key's next vote.
 `TestRandomAdministration` ends a run in that halt, if at least two logs were lost or moved.

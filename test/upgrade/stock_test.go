@@ -236,3 +236,22 @@ func (n *stockNetwork) waitForReplicas(cluster string, expectedCount int) {
 		return strings.Count(status, `"reachable": true`) == expectedCount
 	})
 }
+
+// The command line of 0.3.0 does not read the replicas' record of a recovery.
+func TestPreviousReleaseExportsNoRecoveredKey(t *testing.T) {
+	n := newStockNetwork(t, ".")
+	for index, name := range []string{"main", "next"} {
+		initializeCluster(n.Shell, name, n.GetHost(index))
+		n.startCluster(name)
+	}
+	n.generateKey()
+	n.Run(`haltsafe signer status --home next/admin --wait 120s
+		haltsafe key migrate --home main/admin --to next/admin --prepare`)
+	n.killReplicas("next", "a", "b", "w")
+	n.Run("haltsafe signer recover --home next/admin --to main/admin --prepare")
+	installRelease(t, n.Shell, thirdRelease)
+	_, err := n.Try("haltsafe key export hub --home main/admin --format cometbft " +
+		"--key-file key.json --state-file state.json")
+	require.ErrorContains(t, err, "since its recovery")
+	require.NoFileExists(t, n.Join("key.json"))
+}

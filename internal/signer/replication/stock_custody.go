@@ -44,6 +44,11 @@ func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 	case command.Resume != nil:
 		return holder.ResumeKey(*command.Resume)
 	case command.Retire != nil:
+		// The command line of 0.3.0 does not check this before an export.
+		if command.SurrenderToken != 0 && key.recoveryHeight > 0 && !key.IsRetired(key.GetLatestGroup()) {
+			return fmt.Errorf("key %v cannot leave: no commit has a precommit that it has signed since its recovery",
+				key.PublicKey)
+		}
 		r.retireStockKey(key, command.SurrenderToken)
 	case !command.TakeOver: // a stock key claims by itself
 		return errors.New("command has no operation for a stock key")
