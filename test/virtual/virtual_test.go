@@ -128,7 +128,10 @@ var (
 // listVirtualSymbols returns the symbols of the CPU model, the caches and the runtime overlay in binary.
 func listVirtualSymbols(t *testing.T, binary string) []string {
 	symbols := virtualSymbolPattern.FindAllString(runCommand(t, "go", "tool", "nm", binary), -1)
-	return slices.DeleteFunc(symbols, stubSymbolPattern.MatchString)
+	return slices.DeleteFunc(symbols, func(symbol string) bool {
+		// Pebble has an unrelated package of the same name.
+		return stubSymbolPattern.MatchString(symbol) || strings.Contains(symbol, "/pebble/v2/sstable/virtual.")
+	})
 }
 
 func TestBuildRefusesAnotherGoVersion(t *testing.T) {
