@@ -92,6 +92,7 @@ left 1,613 transfers unanswered, against 176 without any slowdown.
 | Only the slowdown, which **failed** too | 24 | 0.70 | 113 | 263 | 14.1 | 32,311 | 64,914 |
 | Before, 45 s | 26 | 0.78 | 113 | 277 | 7.5 | 9,046 | 32,939 |
 | The fifth row above, 45 s | 26 | 0.98 | 77 | 142 | 4.5 | 3,287 | 5,910 |
+| **The chosen row, 85 s, also with the cut and the power loss** | 26 | 0.99 | 78 | 148 | 3.9 | 856 | 7,760 |
 
 ## Real processes
 
