@@ -92,6 +92,8 @@ is therefore likely to be missed at 10,000 tx/s. By interpolation, 7,500 tx/s ta
 Not run at this size: rolling restarts, sentries, followers, and the faults of 1,060 nodes. Real sockets have carried only five nodes, so the CPU time
 of a real process has not been compared with that of 0.3.0.
 
+With compressed batches (`a4d9b977`, one run), the median core is at 21% at 3,000 tx/s, and at 61 to 63% at 10,000. An idle network takes 1.6%, and 2.9% of the busiest core.
+
 ## Wrong guesses and failures
 
 - The budget was 50% of the median core and 65% of the busiest. The first is below the roofline. Only fewer bytes per transfer, cheaper packets or cheaper signatures can lower it much.
@@ -141,10 +143,28 @@ A seeded test reroutes within 0.6 s. This was not measured at 260 nodes, where t
 - **A site whose nodes all restart in isolation** takes itself for the only one.
 - **Nodes whose links barely carry the load stay behind.** `congested-bare-quorum.json` fails: four nodes at 4 Mbit/s do not catch up within 30 s of a halt. The cause is unknown.
 
+## The whole node
+
+The build tag `mesh` selects the path, and not a setting: it disappears with the relays, and every existing test runs on the mesh unchanged with `GOFLAGS=-tags=mesh,integration`.
+Virtual time, 260 small machines, from 8 to 25 s, one run each:
+
+| Commit | Offered tx/s | Committed | Blocks/s | p99, s | Median; busiest core, % | What limited it |
+|---|---|---|---|---|---|---|
+| Before the pool, with forwarding over the mesh | 3,000 | 204 | 1.00 | 16.8 | 15; 30 | Forwarding needs relays |
+| `383a46bd` | 3,000 | 2,986 | 1.00 | 1.7 | 29; 47 | |
+| `383a46bd` | 10,000 | 6,214 | 1.00 | 12.1 | 69; 90 | Blocks of 2 MiB |
+| `da36fe96` | 10,000 | 9,491 | 0.94 | 7.3 | 77; 100 | The slowest machine received 38 Mbit/s, where others received 17, and missed its proposals |
+| `1a29296d` | 10,000 | 10,024 | 1.00 | 2.7 | 72; 92 | The turns of the two slowest proposers |
+| `9b13a4fe`, another seed | 10,000 | 9,944 | 1.00 | 2.4 | | |
+
+We had expected the whole node to miss 10,000 tx/s. Compression of batches, and hashes and verdicts that execution takes from the pool, left enough room.
+We had not expected [the collapse as real processes](mesh-real-processes.md), which virtual time cannot show.
+
 ## Left to build
 
-1. The pool, with the disk log, duplicates, fees, external applications, and the released entries for a joining node.
-2. Proposals that name batches. A whole block must be durable before its precommit, and fetchable by its ID, since a power loss everywhere erases the batches.
-3. Votes, statements and recovery messages, with an urgent outbox. Nonces flood outside the lanes, are answered within 500 ms, and are limited per node. No rate limit may delay a veto.
-4. Peer protocol 3, the switch at a halt height, and the deletion of relays, forwarding and the chunk grid, once the new path passes every scenario and is better.
+1. **A site's return at peak load.** With all of `peak.json` at 7,500 tx/s (`3bcf0b58`, seed 5), one key missed 3 blocks after the return, and 31,983 submissions were refused.
+   Three nodes were still behind after 23 s. The busiest received 39 Mbit/s at 97% of its core, so it presumably takes both lanes and blocks.
+2. **Thin links,** and 1,060 whole nodes under load.
+3. **Size.** The path has about 17,900 lines, against the 14,500 of the one that it replaces.
+4. The deletion of relays, forwarding and the chunk grid, once the new path passes every scenario and is better. `node/meshnet` still takes the type `Topic` from `gossip`.
 5. A run on separate machines. If lanes lose there, streamed slices on the mesh are next: 1,000 validators need the mesh either way.

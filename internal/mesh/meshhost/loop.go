@@ -1,7 +1,6 @@
 // Package meshhost runs a mesh.Mesh in one goroutine, over the connections of a p2p.Host.
 //
-// No node starts it yet. It carries lanes, which deliver each transaction once ahead of consensus, and it replaces the
-// relays once the pool, proposals and votes run on it. See journal/mesh-and-lanes.md.
+// A node starts it only in a build with the tag mesh. See journal/mesh-and-lanes.md.
 package meshhost
 
 import (
