@@ -34,6 +34,8 @@ type capacity struct {
 	laneCount int
 	// rateLimit is the configured rate, or the lower one that the machines sustain.
 	rateLimit float64
+	// congestedRate bounds rateLimit after the chain has waited for full downlinks, and is otherwise infinite.
+	congestedRate float64
 	// Time fills timeCredit, and committed blocks fill blockCredit.
 	timeCredit, blockCredit float64
 	refilledAt              time.Duration
@@ -76,7 +78,8 @@ func (c *capacity) updateRates(load float64, lag time.Duration) {
 	} else {
 		c.rateLimit *= 1 + (targetLoad-load)/2
 	}
-	c.rateLimit = min(max(c.rateLimit, minRateLimit), max(initialRateLimit, 2*c.observedRate), c.getConfiguredRate())
+	c.rateLimit = min(max(c.rateLimit, minRateLimit), max(initialRateLimit, 2*c.observedRate), c.getConfiguredRate(),
+		c.congestedRate)
 }
 
 func (c *capacity) refillCredit(now time.Duration) {

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -15,6 +16,10 @@ const tickInterval = 500 * time.Millisecond
 
 // Lanes is one node's state. It implements Service and batch.Listener.
 type Lanes struct {
+	// OnBlockLimit gets the bytes of transactions that the quorum's links receive within a round. A larger block would
+	// time out, which wastes its download.
+	OnBlockLimit func(maxBytes int64)
+
 	table     *laneTable
 	owner     *owner
 	origin    *origin
@@ -25,10 +30,10 @@ type Lanes struct {
 // New returns a node's lanes, with a new incarnation of its stream. It registers mesh.ProtocolLanes.
 func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Transport) *Lanes {
 	table := &laneTable{
-		mesh: node, sites: newSiteTracker(node), capacity: capacity{laneCount: 1},
+		mesh: node, sites: newSiteTracker(node), capacity: capacity{laneCount: 1, congestedRate: math.Inf(1)},
 		ignoredUntil: map[batch.LaneID]time.Duration{}, bannedUntil: map[chain.Address]time.Duration{},
 	}
-	l := &Lanes{table: table, pool: pool}
+	l := &Lanes{OnBlockLimit: func(int64) {}, table: table, pool: pool}
 	l.owner = &owner{
 		laneTable: table, pool: pool, deliverBatch: l.deliverBatch, queues: laneQueues{capacity: &table.capacity},
 	}
@@ -47,10 +52,14 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 // behind batches.
 func (l *Lanes) SetProvenHeight(height int64) { l.table.provenHeight = height }
 
+// IsPaused reports whether the node is so far behind that it follows no lane.
+func (l *Lanes) IsPaused() bool { return l.table.isPaused }
+
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
 	l.table.updatePause()
 	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh), l.table.measureLag())
+	l.checkCongestion()
 	l.owner.updateOwnership()
 	l.table.capacity.laneCount = max(len(l.table.listOpenLanes()), 1)
 	l.tickTimer.Reset(tickInterval)
@@ -99,6 +108,7 @@ func (l *Lanes) HandleCommit(commit Commit) {
 		l.tickTimer.Reset(0)
 	}
 	l.table.capacity.applyCommit(commit, l.table.mesh.Now())
+	l.raiseCongestedRate()
 	l.table.sites.recordCommit(commit.Height)
 	l.table.rankLanes()
 	l.origin.auditStream()

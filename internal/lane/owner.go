@@ -78,6 +78,9 @@ func (o *owner) updateOwnership() {
 		}
 	case o.isPaused || o.sites.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
 		o.occupiedAt = now // Such a node cannot tell which lanes are vacant.
+	case now < o.thinUntil && len(o.listOpenLanes()) > 0:
+		o.occupiedAt = now
+	case now < o.thinUntil && now-o.occupiedAt < laneTimeout:
 	case !o.hasLane() && float64(now-o.occupiedAt) >= float64(openingDelay)*math.Log2(expectedRank/targetLaneCount):
 		o.tip, o.isClosing = batch.Reference{Lane: batch.LaneID{Owner: self.ID, Epoch: o.mesh.Random.Uint64()}}, false
 		o.heartbeat = 0

@@ -31,8 +31,11 @@ const (
 	// maxHeightLag is the number of blocks by which the owner of an open lane can be behind.
 	maxHeightLag = 20
 	// A node that is over maxCatchUpLag blocks behind its peers follows no lane until it is at most one behind, so that
-	// its link is free for blocks.
+	// its link is free for blocks. With a full downlink, it stops at two.
 	maxCatchUpLag = 3
+	// For thinPeriod after it was behind with a full downlink, a node opens a lane only if it knows no other. Its peers
+	// would all subscribe, and the copies would delay its votes.
+	thinPeriod = time.Minute
 	// rateTolerance is the multiple of its share at which a lane is faulty. Nodes can disagree on the share.
 	rateTolerance = 4
 	// Two clocks drift apart by less than the elapsed time over driftDivisor.
@@ -75,6 +78,7 @@ type laneTable struct {
 	// isPaused is set while the node is behind.
 	isPaused     bool
 	provenHeight int64
+	thinUntil    time.Duration
 }
 
 func (t *laneTable) findView(lane batch.LaneID) *laneView {
@@ -187,7 +191,11 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 
 func (t *laneTable) updatePause() {
 	blockCount := max(t.sites.estimatePeerHeight(), t.provenHeight) - t.capacity.commit.Height
-	if t.isPaused = blockCount > maxCatchUpLag || t.isPaused && blockCount > 1; t.isPaused {
+	t.isPaused = blockCount > maxCatchUpLag || blockCount > 1 && (t.isPaused || t.mesh.IsDownlinkFull())
+	if t.isPaused {
+		if t.mesh.IsDownlinkFull() {
+			t.thinUntil = t.mesh.Now() + thinPeriod
+		}
 		for _, view := range t.views {
 			t.transport.DropLane(view.Lane)
 		}

@@ -27,6 +27,8 @@ type Mesh struct {
 	// timers are those that are set, by ascending deadline.
 	timers         []*Timer
 	statusInterval time.Duration
+	// uplinkFreeAt is when all packets will have left at Self.UplinkRate. downlinkFullUntil ends IsDownlinkFull.
+	uplinkFreeAt, downlinkFullUntil time.Duration
 	// statusBuffer and sectionBuffer are reused by each status.
 	statusBuffer, sectionBuffer []byte
 }

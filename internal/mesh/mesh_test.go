@@ -202,15 +202,15 @@ func TestTimersFireInDeadlineOrder(t *testing.T) {
 
 func TestMalformedPacketDisconnects(t *testing.T) {
 	for packet, expectedReason := range map[string]string{
-		"\x00":                                 "truncated",
-		"\x00\x00\x00\x00":                     "truncated",
-		"\x00\x00\x00\x01\x00":                 "acknowledges 1 bytes of 0",
-		"\x00\x00\x00\x00\x01":                 "truncated",
-		"\x00\x00\x00\x00\x01\x02a":            "truncated",
-		"\x00\x00\x00\x00\x63\x00":             "protocol 99",
-		"\x00\x00\x00\x00\x00\x01a":            "truncated",
-		"\x00\x00\x00\x00\x00\x02\x00\xff":     "interval 2.55s",
-		"\x00\x00\x00\x00\x00\x03\x00\x19\x01": "truncated",
+		"\x00":                                     "truncated",
+		"\x00\x00\x00\x00":                         "truncated",
+		"\x00\x00\x00\x01\x00":                     "acknowledges 1 bytes of 0",
+		"\x00\x00\x00\x00\x01":                     "truncated",
+		"\x00\x00\x00\x00\x01\x02a":                "truncated",
+		"\x00\x00\x00\x00\x63\x00":                 "protocol 99",
+		"\x00\x00\x00\x00\x00\x01a":                "truncated",
+		"\x00\x00\x00\x00\x00\x06\x00\xfftime":     "interval 2.55s",
+		"\x00\x00\x00\x00\x00\x07\x00\x19time\x01": "truncated",
 	} {
 		network, sender, receiver := connectPair()
 		receiver.Call(func() { receiver.Mesh.HandlePacket(sender.ID, []byte(packet)) })

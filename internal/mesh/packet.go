@@ -111,6 +111,7 @@ func (m *Mesh) sendPacket(to *Peer, packet []byte, isUrgent bool) {
 	if len(packet) > 0 {
 		binary.BigEndian.PutUint32(packet, uint32(to.unreportedBytes))
 		to.unreportedBytes = 0
+		m.uplinkFreeAt = max(m.uplinkFreeAt, m.now) + time.Duration(float64(len(packet))/m.Self.UplinkRate*1e9)
 		m.driver.SendPacket(to.ID, packet, isUrgent)
 	}
 }

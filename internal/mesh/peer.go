@@ -36,8 +36,9 @@ type Peer struct {
 	Link
 	// Index is the lowest number that no other peer had at AddPeer. Protocols index their own tables by it.
 	Index int
-	// Load is the peer's Self.Load, as of its last status.
-	Load float64
+	// Load is the peer's Self.Load, and HasFullDownlink its IsDownlinkFull, as of its last status.
+	Load            float64
+	HasFullDownlink bool
 
 	mesh         *Mesh
 	isClosed     bool
@@ -46,6 +47,7 @@ type Peer struct {
 	connectedAt  time.Duration
 	// statusInterval is the one that the peer has announced, or zero before its first status.
 	statusInterval time.Duration
+	transit        transitMeter
 
 	// The outboxes leave at flushAt or statusAt, whichever is first.
 	outbox, urgentOutbox outbox

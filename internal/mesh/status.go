@@ -1,14 +1,17 @@
 package mesh
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 )
 
-// A status is the sender's load in percent (1 byte) and its status interval in intervalUnit (1 byte), followed by one
-// frame for each protocol.
+// A status is the sender's load in percent plus any fullDownlinkFlag (1 byte), its status interval in intervalUnit
+// (1 byte) and its time in milliseconds or noStatusTime (4 bytes, big-endian), followed by one frame for
+// each protocol.
 const (
-	statusHeaderBytes = 2
+	statusHeaderBytes = 6
+	fullDownlinkFlag  = 0x80
 	intervalUnit      = 10 * time.Millisecond
 )
 
@@ -37,6 +40,10 @@ func (m *Mesh) SendStatus(to *Peer, maxDelay time.Duration) {
 
 func (m *Mesh) queueStatus(to *Peer) {
 	status := append(m.statusBuffer[:0], byte(100*min(m.Self.Load, 1)), byte(m.statusInterval/intervalUnit))
+	if m.IsDownlinkFull() {
+		status[0] |= fullDownlinkFlag
+	}
+	status = binary.BigEndian.AppendUint32(status, m.getStatusTime())
 	for id, protocol := range m.protocols {
 		if protocol != nil {
 			m.sectionBuffer = protocol.AppendStatus(m.sectionBuffer[:0], to)
@@ -53,13 +60,16 @@ func (m *Mesh) handleStatus(from *Peer, status []byte) error {
 	if len(status) < statusHeaderBytes {
 		return errTruncated
 	}
-	loadPercent, interval := status[0], time.Duration(status[1])*intervalUnit
+	loadPercent, interval := status[0]&^fullDownlinkFlag, time.Duration(status[1])*intervalUnit
 	if loadPercent > 100 || interval < MinStatusInterval || interval > MaxStatusInterval {
 		return fmt.Errorf("status has load %d%% and interval %v, expected at most 100%% and %v to %v", loadPercent,
 			interval, MinStatusInterval, MaxStatusInterval)
 	}
 	from.Load, from.statusInterval = float64(loadPercent)/100, interval
+	from.HasFullDownlink = status[0]&fullDownlinkFlag != 0
 	from.markHeard()
+	from.transit.recordStatus(binary.BigEndian.Uint32(status[2:]), m.now)
+	m.updateDownlink()
 	for frames := status[statusHeaderBytes:]; len(frames) > 0; {
 		protocol, section, remainder, err := cutFrame(frames)
 		if err == nil && m.protocols[protocol] != nil {

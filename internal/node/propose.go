@@ -26,7 +26,7 @@ func (n *node) reapTransactions(params chain.Params, timedOutRoundCount int) ([]
 	if n.config.ProxyApp == "" { // The pool selects by fee, which the executor would ignore in cutting an excess.
 		maxBytes -= maxBytes / overheadDivisor
 	}
-	return n.pool.(lanePool).Pool.Reap(max(minProposalBytes, maxBytes>>timedOutRoundCount))
+	return n.pool.(lanePool).Pool.Reap(max(minProposalBytes, min(maxBytes>>timedOutRoundCount, n.mesh.GetBlockLimit())))
 }
 
 func (n *node) buildBlock(request consensus.BuildBlock) {

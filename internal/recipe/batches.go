@@ -59,6 +59,10 @@ func (s *batchStore) addBatch(added *retainedBatch) {
 	s.expireBatches(added.height, added.addedAt)
 }
 
+func (s *batchStore) hasBatchSince(start time.Duration) bool {
+	return len(s.queue) > 0 && s.queue[len(s.queue)-1].addedAt > start
+}
+
 func (b *retainedBatch) isExpired(height int64, now time.Duration) bool {
 	return height-b.height > retainedHeights && now-b.addedAt > retentionPeriod
 }

@@ -24,6 +24,8 @@ const (
 // Blocks is one node's state.
 type Blocks struct {
 	Hooks Hooks
+	// IsBehind reports whether catch-up supplies the next blocks.
+	IsBehind func() bool
 
 	mesh  *mesh.Mesh
 	feeds *feed.Feeds
@@ -73,6 +75,7 @@ type trackedBlock struct {
 // New registers the protocol with feeds.
 func New(m *mesh.Mesh, feeds *feed.Feeds, node Node) *Blocks {
 	b := &Blocks{mesh: m, feeds: feeds, node: node, batches: batchStore{batchesByTag: map[batchTag]*retainedBatch{}}}
+	b.IsBehind = func() bool { return false }
 	b.startTimer, b.advanceTimer = m.NewTimer(b.startProposals), m.NewTimer(b.advanceBlocks)
 	b.serveTimer, b.offerTimer = m.NewTimer(b.serveRequests), m.NewTimer(b.sendOffers)
 	b.loadTimer = m.NewTimer(b.loadRequestedBlock)

@@ -36,8 +36,10 @@ const (
 	firstRequestSize   = 8
 	maxRequestSize     = 32
 	promptAnswerMargin = 20 * time.Millisecond
-	// maxRequestedParts bounds the parts of one block that are in flight.
+	// maxRequestedParts bounds the parts of one block that are in flight, and maxCongestedParts while the downlink is
+	// full. A link that overflows loses the signer's answers and the votes too.
 	maxRequestedParts = 48
+	maxCongestedParts = 8
 )
 
 type fetchStage uint8
@@ -103,8 +105,20 @@ func newManifestError(key blockKey) error {
 	return fmt.Errorf("manifest does not match block %v of height %d", key.ID, key.Height)
 }
 
+// shouldDeferFetch reports whether the block's bytes are probably on their way: by catch-up, or in batches that queue
+// at the downlink.
+func (b *Blocks) shouldDeferFetch(block *trackedBlock) bool {
+	now := b.mesh.Now()
+	return b.IsBehind() || block.stage == stageWaiting && b.mesh.IsDownlinkFull() && now < block.fetchAt+maxLaneLag &&
+		b.batches.hasBatchSince(now-maxFetchDelay)
+}
+
 func (b *Blocks) continueFetch(block *trackedBlock) {
 	now := b.mesh.Now()
+	if b.shouldDeferFetch(block) {
+		b.advanceTimer.FireWithin(fetchTick)
+		return
+	}
 	if block.stage == stageWaiting {
 		if now < block.fetchAt {
 			b.advanceTimer.FireWithin(block.fetchAt - now)
@@ -142,11 +156,18 @@ func (b *Blocks) continueFetch(block *trackedBlock) {
 	virtual.Charge(virtual.TableLookup, 10*len(block.sources))
 	b.addSources(block, missing)
 	if block.manifest != nil {
-		b.requestParts(block, missing, unoffered, maxRequestedParts-requestedCount)
+		b.requestParts(block, missing, unoffered, b.getPartWindow()-requestedCount)
 	} else if !isManifestRequested {
 		b.requestManifest(block, missing)
 	}
 	b.advanceTimer.FireWithin(max(fetchTick, (now-block.receivedAt)/4))
+}
+
+func (b *Blocks) getPartWindow() int {
+	if b.mesh.IsDownlinkFull() {
+		return maxCongestedParts
+	}
+	return maxRequestedParts
 }
 
 // addSources asks the proposal's sender first, and then the nearest peers. The first request also asks for data, which

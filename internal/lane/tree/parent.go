@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/mesh"
@@ -22,6 +23,9 @@ const (
 	bypassInterval   = 4 * time.Second
 	bypassBurstCount = 2
 	maxBypassDelay   = 1500 * time.Millisecond
+	// While its downlink is full, a node starts no trial, and replaces a source only after maxCongestedDelay without a
+	// batch. The late ones are on their way.
+	maxCongestedDelay = 4 * time.Second
 	// maxHandicap bounds the delay that a peer can gain by reporting a low load.
 	maxHandicap = 60 * time.Millisecond
 	// retryDelay is the time between the end of a subscription and a repair over the same edge. The other two apply
@@ -89,6 +93,9 @@ func (t *Trees) computeRepairTime(source *edge) time.Duration {
 	repairAt := source.awaitedSince
 	if parent := source.lane.parent; parent != nil && parent.peer.IsUsable() {
 		repairAt += delay
+	}
+	if current := cmp.Or(source.lane.candidate, source.lane.parent); current != nil && t.mesh.IsDownlinkFull() {
+		repairAt = max(repairAt, min(t.mesh.Now()+repairDelay, current.activeAt+maxCongestedDelay))
 	}
 	if source.isBypass() {
 		repairAt = max(repairAt, min(t.bypassAt, source.lane.advancedAt+maxBypassDelay))
@@ -189,6 +196,9 @@ func (t *Trees) selectSource(followed *lane, isEligible func(*edge) bool) (best 
 
 // startTrials subscribes over the edges that promise the most gain against their lanes' parents.
 func (t *Trees) startTrials() {
+	if t.mesh.IsDownlinkFull() {
+		return
+	}
 	now := t.mesh.Now()
 	for range maxTrialCount {
 		var best *edge

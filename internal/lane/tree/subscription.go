@@ -81,7 +81,8 @@ func (t *Trees) cancelSubscription(source *edge, maxDelay time.Duration) {
 		return
 	}
 	source.peer.sourceCount--
-	source.endedAt, source.maySkip = t.mesh.Now(), false
+	// A late answer may still start a lane, since its bytes have been spent.
+	source.endedAt, source.maySkip = t.mesh.Now(), source.maySkip && followed.last == nil
 	t.sendMessage(source.peer.Peer, maxDelay, []byte{kindCancellation, followed.alias})
 	followed.repairTimer.FireWithin(0)
 }

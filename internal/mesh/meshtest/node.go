@@ -17,6 +17,10 @@ import (
 const (
 	defaultUplinkRate = 12.5e6
 	jobDuration       = time.Millisecond
+	// TCP keeps a backlog at its senders, so a packet of segmentBytes waits at most routerQueueDelay for other
+	// connections.
+	segmentBytes     = 1400
+	routerQueueDelay = 100 * time.Millisecond
 )
 
 // NodeOptions describes a node.
@@ -26,6 +30,8 @@ type NodeOptions struct {
 	Validator chain.Address
 	// UplinkRate is in bytes per second. It defaults to 100 Mbit/s.
 	UplinkRate float64
+	// DownlinkRate is in bytes per second, and zero means unlimited.
+	DownlinkRate float64
 	// IsPrivate clears Self.IsPublic. IsGuarded does that too, and makes every peer the node's sentry.
 	IsPrivate, IsGuarded bool
 }
@@ -44,8 +50,9 @@ type Node struct {
 	links                           map[*Node]*link
 	startedAt, wakeAt, uplinkFreeAt time.Duration
 	// urgentFreeAt is uplinkFreeAt for urgent packets, which wait only for each other.
-	urgentFreeAt time.Duration
-	isSilent     bool
+	urgentFreeAt   time.Duration
+	downlinkFreeAt time.Duration
+	isSilent       bool
 	// heldDeliveries wait for the end of the silence.
 	heldDeliveries []func()
 }
@@ -53,6 +60,8 @@ type Node struct {
 // link is one direction of a connection.
 type link struct {
 	roundTrip time.Duration
+	// arrivesAt is when the last packet will have crossed the downlink.
+	arrivesAt time.Duration
 	// packets and urgentPackets are in flight, oldest first.
 	packets, urgentPackets [][]byte
 }
@@ -195,7 +204,23 @@ func (d driver) SendPacket(to mesh.NodeID, packet []byte, isUrgent bool) {
 			receiver.Call(func() { receiver.Mesh.HandlePacket(d.ID, oldest) })
 		}
 	}
-	network.Schedule(sentAt-network.now+connection.roundTrip/2, deliver)
+	network.Schedule(sentAt-network.now+connection.roundTrip/2, func() {
+		receiver.crossDownlink(connection, len(packet), deliver)
+	})
+}
+
+func (n *Node) crossDownlink(connection *link, byteCount int, deliver func()) {
+	if n.DownlinkRate == 0 {
+		deliver()
+		return
+	}
+	n.downlinkFreeAt = max(n.downlinkFreeAt, n.network.now) + time.Duration(float64(byteCount)/n.DownlinkRate*1e9)
+	delay := n.GetDownlinkDelay()
+	if byteCount <= segmentBytes {
+		delay = min(delay, routerQueueDelay)
+	}
+	connection.arrivesAt = max(connection.arrivesAt, n.network.now+delay)
+	n.network.Schedule(connection.arrivesAt-n.network.now, deliver)
 }
 
 func (d driver) ClosePeer(id mesh.NodeID, reason error) {
@@ -236,3 +261,6 @@ func (d driver) ResolveStakes(id mesh.NodeID, credential []byte) ([]mesh.Stake, 
 func ComputeSignature(signer mesh.NodeID, signBytes []byte) chain.Signature {
 	return sha512.Sum512(slices.Concat(signer[:], signBytes))
 }
+
+// GetDownlinkDelay returns how long the downlink needs for its backlog.
+func (n *Node) GetDownlinkDelay() time.Duration { return max(n.downlinkFreeAt-n.network.now, 0) }

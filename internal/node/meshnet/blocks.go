@@ -1,6 +1,9 @@
 package meshnet
 
 import (
+	"math"
+	"sync/atomic"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -20,14 +23,20 @@ type BlockHandler interface {
 type blocks struct {
 	network *Network
 	// protocol belongs to the loop.
-	protocol *recipe.Blocks
+	protocol   *recipe.Blocks
+	blockLimit atomic.Int64
 }
 
 func newBlocks(network *Network) *blocks {
 	protocol := recipe.New(network.loop.Mesh, network.feeds, recipeNode{network})
 	protocol.Hooks = network.options.BlockHooks
-	return &blocks{network, protocol}
+	b := &blocks{network: network, protocol: protocol}
+	b.blockLimit.Store(math.MaxInt64)
+	return b
 }
+
+// GetBlockLimit returns the last value of lane.Lanes.OnBlockLimit.
+func (b *blocks) GetBlockLimit() int64 { return b.blockLimit.Load() }
 
 func (b *blocks) setState(state *chain.State, _ *chain.VoteGroup) { b.protocol.SetState(state) }
 func (b *blocks) setRound(round int32)                            { b.protocol.SetRound(round) }

@@ -17,6 +17,8 @@ func (n *Network) OpenPool(options pool.Options, blocks *store.Store) (*pool.Poo
 				return tree.New(n.loop.Mesh, listener)
 			})
 			n.onProvenHeight = lanes.SetProvenHeight
+			lanes.OnBlockLimit = n.blockLimit.Store
+			n.blocks.protocol.IsBehind = lanes.IsPaused
 			return &seededLanes{Service: lanes, mesh: n.loop.Mesh, blocks: blocks}
 		},
 		OnBatch: n.blocks.protocol.AddBatch,

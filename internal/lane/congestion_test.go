@@ -1,0 +1,54 @@
+package lane
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A fifth of the power has links of 500 KB/s, and clients offer 600 KB/s.
+func TestLimitsFollowFullDownlinksOnlyInHalt(t *testing.T) {
+	c := startChain(t, chainOptions{seed: 1, powers: listEqualPowers(10)})
+	proposer, origins, thinNodes := c.nodes[0], c.nodes[:8], c.nodes[8:]
+	var blockLimit int64
+	proposer.OnBlockLimit = func(maxBytes int64) { blockLimit = maxBytes }
+	for _, node := range thinNodes {
+		node.DownlinkRate = 500e3
+	}
+	c.offerLoad(origins, 3000, 3*time.Second)
+	require.True(t, hasCongestedVoters(proposer.Mesh))
+	require.EqualValues(t, math.MaxInt32, blockLimit)
+
+	c.isHalted = true
+	c.offerLoad(origins, 3000, 5*time.Second)
+	require.EqualValues(t, backlogFactor*minRateLimit, blockLimit)
+	deliveredBytes := proposer.deliveredBytes
+	c.offerLoad(origins, 3000, 3*time.Second)
+	require.Less(t, proposer.deliveredBytes-deliveredBytes, minRateLimit)
+
+	for _, node := range thinNodes {
+		node.DownlinkRate = 1e9
+	}
+	c.isHalted = false
+	c.waitUntil(15*time.Second, "the initial limits", func() bool {
+		return blockLimit == math.MaxInt32 && proposer.table.capacity.rateLimit == initialRateLimit
+	})
+}
+
+func TestThinNodeOpensOnlyTheLastLane(t *testing.T) {
+	c := startChain(t, chainOptions{seed: 1, powers: append(listEqualPowers(6), 0)})
+	thin := c.nodes[5]
+	thin.DownlinkRate, thin.isBehind = 300e3, true
+	c.offerLoad(c.nodes[:5], 2000, 4*time.Second)
+	require.True(t, thin.IsPaused())
+	thin.isBehind = false
+	require.False(t, c.RunUntil(15*time.Second, thin.owner.hasOpenLane))
+	require.False(t, thin.IsPaused())
+
+	for _, node := range c.nodes[:5] {
+		node.Kill()
+	}
+	c.waitUntil(3*laneTimeout, "the thin node's lane", thin.owner.hasOpenLane)
+}
