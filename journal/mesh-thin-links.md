@@ -52,6 +52,7 @@ The cost elsewhere:
 |---|---|---|
 | `peak.json` with 50 validators on small machines, and one site lost for 8 s: tx/s before; from 2 s before the loss | 10,005; 8,828 | 9,942; 9,180. With the first four changes, 9,904; 9,838 |
 | The same: median core; p99 of a transfer; unanswered requests | 63%; 6.1 s; 6,243 | 63%; 7.5 s; 10,853. With the first four changes, 64%; 4.6 s; 472 |
+| The same with seeds 42 and 43: tx/s from 2 s before the loss; p99, s. Seed 43 fails `pace` in both | 9,663 and 8,347; 3.4 and 8.7 | 10,050 and 8,817; 3.0 and 8.2 |
 | `bare-quorum-slow-links.json`: resumption, s | 18.8, 29.6, 27.9, 26.8 | 29.5, 22.0, 26.7, 29.0, 28.0 |
 
 In one of those last five runs, a standby did not report the halt at 19.9 s, which fails the scenario. The cause is unknown.
