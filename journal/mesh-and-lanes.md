@@ -164,7 +164,7 @@ We had not expected [the collapse as real processes](mesh-real-processes.md), wh
 
 1. **A site's return at peak load.** With all of `peak.json` at 7,500 tx/s (`3bcf0b58`, seed 5), one key missed 3 blocks after the return, and 31,983 submissions were refused.
    Three nodes were still behind after 23 s. The busiest received 39 Mbit/s at 97% of its core, so it presumably takes both lanes and blocks.
-2. **Thin links,** and 1,060 whole nodes under load.
+2. **[Thin links](mesh-thin-links.md),** and 1,060 whole nodes under load.
 3. **Size.** The path has about 17,900 lines, against the 14,500 of the one that it replaces.
 4. The deletion of relays, forwarding and the chunk grid, once the new path passes every scenario and is better. `node/meshnet` still takes the type `Topic` from `gossip`.
 5. A run on separate machines. If lanes lose there, streamed slices on the mesh are next: 1,000 validators need the mesh either way.
