@@ -17,7 +17,9 @@ The mesh met its goals in virtual time, where each node has its own cores, and c
 The mesh committed 2,191, 2,388 and 2,660 tx/s, with a median acceptance of 1.2 to 1.5 s. It left 200,000 to 266,000 transfers unanswered, and clients
 resubmitted about 500,000. The worst key signed every block, and nothing forked. The goal is 70 ms per block, and 88 at most.
 
-**That run has not been repeated with the changes below.** They were measured on a busy, shared machine, with fewer real nodes or in virtual time.
+**The changes below did not end that collapse.** They were measured on a busy, shared machine, with fewer real nodes or in virtual time, where the pace returned to 0.98.
+The same three runs at `671b6f32` gave 0.57, 0.67 and 0.65 blocks/s, with 192, 166 and 170 ms and 281, 242 and 248 writes per node and block, and the host at 93%.
+The p99 of a transfer fell to 20, 16 and 11 s, and 2,814 to 2,950 tx/s committed. Clients still resubmitted 305,000 to 408,000 transfers.
 
 ## Profile
 
@@ -116,7 +118,7 @@ after. Whether that is more than noise is open.
 
 ## Remaining work
 
-- **Repeat the run of 260 real nodes.** With shared cores, the model leaves out the load generator and the kernel's fair scheduling.
+- **Profile 260 real nodes,** since the model with shared cores predicted a pace that they miss. With shared cores, the model leaves out the load generator and the kernel's fair scheduling.
 - **The goal of 70 ms is not met.** Real processes take 75 to 82 ms in a slowdown, and 88 without. Signatures and execution alone are half of it.
 - **A slowdown costs latency:** the median acceptance rises from about 0.3 s to 0.4 to 0.9 s.
 - **Virtual time cannot share cores,** so no scenario covers the slowdown. Only unit tests do.
