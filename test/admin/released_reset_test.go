@@ -92,6 +92,8 @@ func (d *deployment) pinOnReleasedReplica(pinArguments ...string) {
 	for _, arguments := range pinArguments {
 		d.Run(pinWithRelease + arguments)
 		stopReplica := d.Start("released", "$RELEASED signer start --home main/a")
+		// key generate succeeds without a replica too.
+		d.waitForOutput("$RELEASED signer status --home $ADMIN", `(?m)^a\s+\S+\s+up\b`)
 		// The reply to a command follows the replica's first write to its log.
 		d.Run("$RELEASED key generate other-$RANDOM$RANDOM --home $ADMIN --chain-id other-1")
 		stopReplica()
