@@ -1,8 +1,17 @@
 #!/usr/bin/env bash
-# Runs the tests. With GOFLAGS=-tags=integration it adds those that need test/*/install.sh or many minutes.
+# Runs the unit tests, and a few networks of real processes, in under ten minutes on two cores.
+# With GOFLAGS=-tags=integration it runs every test, including those that need test/*/install.sh or many minutes.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 core_count=$(nproc)
+
+if [[ $(go env GOFLAGS) != *integration* ]]; then
+  # Many of these tests wait for timers, so more packages run at once than there are cores.
+  go test -short -timeout 30m -p "$((3 + core_count / 6))" ./client/... ./internal/... ./test/shell
+  go test -timeout 30m -parallel "$((1 + core_count / 4))" ./test/scenario -run '^Test(Smoke|Localnet)'
+  exit
+fi
+
 go test -timeout 30m -p "$((2 + core_count / 6))" ./client/... ./internal/...
 # These packages occupy every core, so no network runs beside them.
 compute_packages='mutation|spec|install|virtual'
@@ -11,4 +20,4 @@ go list ./test/... | sed -En "/\/($compute_packages)$/p" | xargs -r go test -tim
 go list ./test/... | grep -vE "/(scenario|$compute_packages)$" |
   xargs go test -timeout 30m -p "$((1 + core_count / 12))" -parallel "$((1 + core_count * 3 / 4))"
 # The scenarios have windows of wall time, so they get the machine to themselves.
-go test -timeout 90m -parallel "$((1 + $(nproc) / 4))" ./test/scenario
+go test -timeout 90m -parallel "$((1 + core_count / 4))" ./test/scenario

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Runs a go command with virtual time. Usage: scripts/virtual-go.sh build|test|run [ARGUMENT...]
-# TAGS lists further build tags, separated by commas.
 # It passes edited copies of runtime files through -overlay, and does not modify GOROOT.
 set -euo pipefail
 readonly supported_version=go1.26
@@ -42,4 +41,4 @@ for path in "$overlay_directory"/*.go; do
   replacements+="${replacements:+,}\"$runtime_directory/${path##*/}\":\"$path\""
 done
 echo "{\"Replace\":{$replacements}}" >"$overlay_directory/overlay.json"
-go "$subcommand" -overlay "$overlay_directory/overlay.json" -tags "virtualtime${TAGS:+,$TAGS}" "${@:2}"
+go "$subcommand" -overlay "$overlay_directory/overlay.json" -tags virtualtime "${@:2}"

@@ -1,5 +1,5 @@
 /*
- * The lease of a stock key (internal/signer/lease/election.go, observation.go and resume.go).
+ * The lease of a stock key (internal/signer/safety/lease/election.go, observation.go and resume.go).
  *
  * Copies of the signer start with an empty record, and all run at once. Their nodes may be paused or restored, so
  * each can ask for any height that the chain has reached. What a copy may sign is then a function of the commits, and

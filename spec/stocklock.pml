@@ -1,5 +1,5 @@
 /*
- * The lock of a stock key, whose requests carry no proof of lock (internal/signer/lease/lock.go and
+ * The lock of a stock key, whose requests carry no proof of lock (internal/signer/safety/lease/lock.go and
  * replication/stock_lock.go).
  *
  * Four validators have equal power. One is Byzantine and casts every vote, so two of the other three are a quorum.

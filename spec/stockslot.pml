@@ -1,5 +1,5 @@
 /*
- * One slot of a stock key through peer proofs and resumes (internal/signer/lease/boundary.go,
+ * One slot of a stock key through peer proofs and resumes (internal/signer/safety/lease/boundary.go,
  * safety/privval_votes.go and replication/stock.go).
  *
  * The key holders' nodes ask for different votes. Replicas crash at any moment, and one of them may lose its log each

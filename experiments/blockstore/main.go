@@ -1,5 +1,5 @@
 // Command blockstore compares ways to make a block durable when many nodes share one disk.
-// Every writer stores one block at the same instant, once per interval; see journal/block-store.md.
+// Every writer stores one block at the same instant, once per interval; see journal/decisions/block-store.md.
 package main
 
 import (

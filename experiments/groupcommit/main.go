@@ -1,6 +1,6 @@
 // Command groupcommit compares three ways to make a burst of votes durable, on the product's log:
 // one sync per vote in one log, one log per key, and group commit, which the product uses.
-// journal/signer-group-commit.md has the results.
+// journal/decisions/signer-group-commit.md has the results.
 //
 //	go run ./groupcommit -runs 3
 package main

@@ -1,7 +1,7 @@
 // Command raftsigner measures the design that lost to leaderless acknowledgement: every vote goes
 // through an etcd/raft log. It uses the product's transport, log, protection rules and benchmark, so
 // only the replication differs. It never recovers its log, and protects nothing across a restart.
-// journal/signer-raft.md has the results.
+// journal/decisions/signer-raft.md has the results.
 //
 //	go run ./raftsigner -rows 'two-nodes|freeze-a' -runs 3
 package main

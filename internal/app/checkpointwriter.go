@@ -115,13 +115,12 @@ func (s *checkpointStore) makeDurable(
 ) error {
 	file, err := pending.writeFile()
 	if err == nil {
-		err = errors.Join(barrier(), file.Sync(), file.Close())
+		err = durable.PublishFile(file, barrier(), func() error {
+			return s.fs.Rename(s.getTemporaryPath(), s.getPath(pending.header.Height))
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.getTemporaryPath(), err)
-	}
-	if err := s.fs.Rename(s.getTemporaryPath(), s.getPath(pending.header.Height)); err != nil {
-		return err
 	}
 	if err := durable.SyncDirectory(s.fs, s.directory); err != nil {
 		return err

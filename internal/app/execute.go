@@ -31,12 +31,16 @@ func (s *state) executeBlock(
 	s.trackDowntime(votes)
 	s.distributeRewards(votes)
 	response.Events = s.events.takeEvents()
+	var operations [lookaheadCount]operation
 	for index, encoded := range request.Txs {
+		if index%lookaheadCount == 0 {
+			s.prepareOperations(&operations, request.Txs[index:])
+		}
 		code := staticCodes[index]
 		if s.Rules == chain.RulesV1 && len(encoded) > 1 && !s.isKindActive(transaction.Kind(encoded[1])) {
 			code = transaction.CodeMalformed
 		} else if code == transaction.CodeOK {
-			code = s.executeTransaction(encoded)
+			code = s.executeOperation(&operations[index%lookaheadCount])
 		}
 		response.TxResults[index] = sharedResults[code]
 		if len(s.events) > 0 {
@@ -59,15 +63,44 @@ func (s *state) isKindActive(kind transaction.Kind) bool {
 	return s.Rules >= chain.RulesV2 || kind <= transaction.KindUnjail
 }
 
-// executeTransaction applies a transaction whose signature is valid. A failed
+// lookaheadCount is the number of transactions whose accounts are fetched from memory together.
+const lookaheadCount = 32
+
+// operation is a decoded transaction.
+type operation struct {
+	transaction.Transaction
+	sender      Address
+	isMalformed bool
+}
+
+func decodeOperation(encoded []byte) operation {
+	decoded, err := transaction.Decode(encoded)
+	return operation{decoded, transaction.DeriveAddress(decoded.SenderKey), err != nil}
+}
+
+// prepareOperations decodes the first transactions, and prefetches their accounts.
+func (s *state) prepareOperations(operations *[lookaheadCount]operation, transactions [][]byte) {
+	addresses := make([]byte, 0, 2*lookaheadCount*transaction.AddressSize)
+	for index := range min(lookaheadCount, len(transactions)) {
+		next := &operations[index]
+		*next = decodeOperation(transactions[index])
+		addresses = append(append(addresses, next.sender[:]...), next.Target[:]...)
+	}
+	s.accounts.Prefetch(addresses)
+}
+
+func (s *state) executeTransaction(encoded []byte) uint32 {
+	return s.executeOperation(new(decodeOperation(encoded)))
+}
+
+// executeOperation applies a transaction whose signature is valid. A failed
 // one still uses up its nonce if that is the next one: otherwise anybody could
 // replay it once the cause of the failure is gone.
-func (s *state) executeTransaction(encoded []byte) uint32 {
-	decoded, err := transaction.Decode(encoded)
-	if err != nil {
+func (s *state) executeOperation(next *operation) uint32 {
+	if next.isMalformed {
 		return transaction.CodeMalformed
 	}
-	sender := transaction.DeriveAddress(decoded.SenderKey)
+	sender, decoded := next.sender, &next.Transaction
 	position, found := s.accounts.Find(sender[:])
 	switch {
 	case !found && s.Rules == chain.RulesV1:
@@ -84,7 +117,7 @@ func (s *state) executeTransaction(encoded []byte) uint32 {
 		return transaction.CodeNonceGap
 	}
 	account.setNonce(decoded.Nonce + 1)
-	cost, code := s.checkOperation(sender, account.balance(), &decoded)
+	cost, code := s.checkOperation(sender, account.balance(), decoded)
 	if cost > 0 {
 		account.setBalance(account.balance() - cost)
 		s.sums.balances -= cost
@@ -95,7 +128,7 @@ func (s *state) executeTransaction(encoded []byte) uint32 {
 	case decoded.Kind == transaction.KindTransfer:
 		s.credit(decoded.Target, decoded.Amount)
 	default:
-		s.applyStaking(sender, &decoded)
+		s.applyStaking(sender, decoded)
 	}
 	return code
 }

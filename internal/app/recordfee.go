@@ -8,7 +8,7 @@ import (
 )
 
 // Every node keeps each record in memory, so sustained growth has an exponential price. Ordinary
-// growth is free (journal/state-price.md).
+// growth is free (journal/decisions/state-price.md).
 const (
 	targetRecordsPerBlock = 20
 	recordsPerFeeDoubling = 100_000

@@ -57,7 +57,7 @@ func BenchmarkMassReturn(b *testing.B) {
 	source.CommitTransferBlocks(b, 100, 2000)
 	for b.Loop() {
 		b.StopTimer()
-		hosts := p2ptest.NewHosts(b, serverCount+clientCount)
+		hosts := p2ptest.NewHosts(b, serverCount+clientCount, p2ptest.ConnectAll)
 		var clients []*Syncer
 		for index, host := range hosts {
 			if index < serverCount {

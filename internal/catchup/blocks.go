@@ -8,17 +8,17 @@ import (
 	"math"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/chain/parts"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const (
 	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
 	maxPipelineDepth = 16
 	maxPipelineBytes = 64 << 20
+	// assemblyDepth is the depth with hints: the block that executes, its successor, and one that is assembled meanwhile.
+	// More would compete with the lanes, whose queues have made the node fall behind.
+	assemblyDepth = 3
 	// While the next block is late, requests for later ones replace those that have arrived every refillInterval.
 	refillInterval = 100 * time.Millisecond
 	// The wait for the next header, which only saves signature checks, lasts as long as the block is old, within
@@ -29,36 +29,26 @@ const (
 
 var errCommitDeferred = errors.New("the last block may not commit yet")
 
-// fetchedBlock is a block whose bytes and header match the ID in its commit.
-type fetchedBlock struct {
-	peer        p2p.ID
-	block       *chain.Block
-	encoded     []byte
-	commit      *chain.VoteGroup
-	resultCodes []uint32
-	// transactionHashes is computed while earlier blocks execute.
-	transactionHashes []chain.Hash
-	// isVerified is set once commit is known to be valid.
-	isVerified bool
-}
-
 // blockPipeline fetches the blocks after the node's height in parallel, each from the least loaded peer.
 type blockPipeline struct {
 	*Syncer
 	fetches map[int64]*future[*fetchedBlock]
 	backlog backlogSkipper
+	// syncBlocks has started at startTime, after a block of startBlockTime.
+	startTime, startBlockTime time.Time
 }
 
 // syncBlocks applies blocks until no peer supplies the next one. Blocks that it has fetched stay for the next call.
 func (p *blockPipeline) syncBlocks(ctx context.Context) error {
 	p.backlog.resetMeasurement()
-	startHeight, startTime := p.getHeight(), time.Now()
+	startHeight := p.getHeight()
+	p.startTime, p.startBlockTime = time.Now(), p.config.Executor.State().LastBlockID.Timestamp()
 	for {
 		err := p.applyNextBlock(ctx)
 		if errors.Is(err, errNoPeer) || errors.Is(err, errCommitDeferred) {
 			if height := p.getHeight(); height > startHeight {
 				p.config.Logger.Info("caught up from blocks",
-					"from_height", startHeight, "height", height, "duration", time.Since(startTime))
+					"from_height", startHeight, "height", height, "duration", time.Since(p.startTime))
 			}
 			return nil
 		}
@@ -103,7 +93,7 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 		return errCommitDeferred
 	}
 	delete(p.fetches, height)
-	switch err := p.config.Executor.ApplyBlock(ctx, decision); {
+	switch err := p.applyDecision(ctx, decision); {
 	case errors.Is(err, execution.ErrInvalidBlock):
 		p.rejectPeer(current.peer, err)
 	case err == nil:
@@ -131,6 +121,10 @@ func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
 	p.client.probeNearestPeers(ctx, state.Height)
 	maxBlockBytes := int(state.Params.MaxBlockBytes)
 	depth := min(maxPipelineDepth, maxPipelineBytes/maxBlockBytes)
+	usesHints := p.config.Assembler != nil && p.config.Assembler.CanAssemble()
+	if usesHints {
+		depth = min(depth, assemblyDepth)
+	}
 	freeCount := p.getPipelineDepth(hasBlock(state.Height+1), maxBlockBytes)
 	for _, fetch := range p.fetches {
 		if fetch.getValueIfReady() == nil {
@@ -142,6 +136,9 @@ func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
 		if isAllowed && p.fetches[height] == nil && p.peers.countPeers(hasBlock(height)) > 0 {
 			freeCount--
 			p.fetches[height] = startFuture(ctx, func(ctx context.Context) (*fetchedBlock, error) {
+				if usesHints {
+					return p.assembleBlock(ctx, state, height)
+				}
 				return p.fetchBlock(ctx, hasBlock(height), height)
 			})
 		}
@@ -179,16 +176,6 @@ func (p *blockPipeline) waitForBlock(
 	return fetched, nil
 }
 
-func (b *fetchedBlock) verifyCommit(chainID string, validators *chain.ValidatorSet) error {
-	commit := validators.TrimToQuorum(b.commit)
-	if err := validators.VerifyCommit(chainID, b.block.Header.Height, commit); err != nil {
-		return err
-	}
-	b.commit = commit
-	b.isVerified = true
-	return nil
-}
-
 // verifyByDescendant verifies one commit for a whole run of blocks that have already arrived: that of
 // the last one, which validators must have signed too. Each committed block holds the commit of its
 // parent, which its own quorum has verified.
@@ -211,69 +198,4 @@ func (p *blockPipeline) verifyByDescendant(chainID string, validators *chain.Val
 		parent.isVerified = true
 	}
 	return true
-}
-
-// fetchBlock leaves each peer that fails suspended, removed or known to lack the block.
-func (s *Syncer) fetchBlock(ctx context.Context, filter peerFilter, height int64) (*fetchedBlock, error) {
-	return s.fetchBlockWithVerifier(ctx, filter, height, s.newHeadVerifier(ctx, height))
-}
-
-// fetchBlockWithVerifier calls verify only for a dense block.
-func (s *Syncer) fetchBlockWithVerifier(
-	ctx context.Context, filter peerFilter, height int64, verify commitVerifier,
-) (*fetchedBlock, error) {
-	answer, err := s.client.fetchFromAny(ctx, filter, &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height})
-	if err != nil {
-		s.config.Logger.Debug("block request failed", "height", height, "error", err)
-		return nil, err
-	}
-	var fetched *fetchedBlock
-	if err = checkEncodedBlock(answer.Response, height, verify); err == nil {
-		fetched, err = decodeCommittedBlock(answer.Response, height)
-	}
-	if err != nil {
-		if !errors.Is(err, errUnverifiable) {
-			s.rejectPeer(answer.peer, err)
-		}
-		return nil, err
-	}
-	fetched.peer = answer.peer
-	fetched.transactionHashes = chain.HashEachTransaction(fetched.block.Transactions)
-	return fetched, nil
-}
-
-// checkEncodedBlock compares the parts hash, which covers every byte. Other encodings of the block could not be passed
-// on as its parts.
-func checkEncodedBlock(response *catchuppb.Response, height int64, verify commitVerifier) error {
-	commit, err := chain.VoteGroupFromProto(response.Commit)
-	if err != nil {
-		return err
-	}
-	if size := len(response.Block); size == 0 || size > chain.MaxBlockBytesLimit {
-		return fmt.Errorf("block has %d bytes, expected 1 to %d", size, chain.MaxBlockBytesLimit)
-	}
-	if !parts.MatchesID(commit.Block, response.Block) {
-		return fmt.Errorf("block %d does not match the parts hash %v", height, commit.Block.PartsHash)
-	}
-	if isDenseBlock(response.Block) {
-		return verify(commit)
-	}
-	return nil
-}
-
-// decodeCommittedBlock checks that the response's commit names its header. It verifies no signature.
-func decodeCommittedBlock(response *catchuppb.Response, height int64) (*fetchedBlock, error) {
-	if len(response.Block) > chain.MaxBlockBytesLimit {
-		return nil, fmt.Errorf("block has %d bytes, limit is %d", len(response.Block), chain.MaxBlockBytesLimit)
-	}
-	block, blockErr := chain.DecodeBlock(response.Block)
-	commit, commitErr := chain.VoteGroupFromProto(response.Commit)
-	if err := errors.Join(blockErr, commitErr); err != nil {
-		return nil, err
-	}
-	if block.Header.Height != height || block.Hash() != commit.Block.Hash {
-		return nil, fmt.Errorf("block has height %d and hash %v, expected %d and %v", block.Header.Height, block.Hash(),
-			height, commit.Block.Hash)
-	}
-	return &fetchedBlock{block: block, encoded: response.Block, commit: commit, resultCodes: response.ResultCodes}, nil
 }

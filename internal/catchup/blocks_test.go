@@ -90,7 +90,8 @@ func TestSyncBlocksDespiteFaultyPeer(t *testing.T) {
 					if request.Height == 1 {
 						wasAsked.Store(true)
 					}
-					return response.Refusal != "" || edit(response)
+					// A fault in a request that overtakes the first would end the connection before that arrives.
+					return !wasAsked.Load() || response.Refusal != "" || edit(response)
 				})
 			startSyncer(t, newConfig(hosts[2], source))
 			p2ptest.Start(t, hosts[:2]...)
@@ -113,7 +114,7 @@ func TestSyncBlocksDespiteFaultyPeer(t *testing.T) {
 
 func TestSyncManyNodesFromOnePeer(t *testing.T) {
 	network, source := newSource(t, executiontest.Options{})
-	hosts := p2ptest.NewHosts(t, 13)
+	hosts := p2ptest.NewHosts(t, 13, p2ptest.ConnectAll)
 	startSyncer(t, newConfig(hosts[0], source))
 	var syncers []*Syncer
 	for _, host := range hosts[1:] {

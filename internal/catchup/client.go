@@ -27,6 +27,7 @@ const (
 var (
 	errDisconnected = errors.New("peer is not connected")
 	errNoPeer       = errors.New("no usable peer has the data")
+	errOverBudget   = errors.New(overBudgetRefusal)
 	errNotHeld      = errors.New("peer does not hold that height")
 )
 
@@ -136,6 +137,10 @@ func (c *client) acceptResponse(pending *call, response *catchuppb.Response) (*r
 	}
 	latency := time.Since(pending.startTime)
 	c.peers.updatePeer(pending.peer, func(status *peerStatus) { status.recordResponse(response, latency) })
+	if response.Refusal == overBudgetRefusal {
+		c.peers.updatePeer(pending.peer, func(status *peerStatus) { status.busyUntil = time.Now().Add(busyDuration) })
+		return nil, errOverBudget
+	}
 	if response.Refusal != "" {
 		// A peer that has pruned the block stays usable for a snapshot.
 		kind, height := pending.request.Kind, pending.request.Height

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A response that takes busyLatency has waited in a queue. Servers answer in arrival order, so a node's
-	// share of them is proportional to its window. See journal/resume-after-halt.md.
+	// share of them is proportional to its window. See journal/decisions/resume-after-halt.md.
 	busyLatency = 300 * time.Millisecond
 	// promptLatency is the latency above which more requests would only lengthen a queue.
 	promptLatency = 2 * time.Second

@@ -24,7 +24,7 @@ func TestVerifyCommitOfDenseBlockBeforeDecodingIt(t *testing.T) {
 		if err == nil {
 			padding := &chainpb.Block{Transactions: make([][]byte, minDenseElements+1)}
 			response.Block = append(response.Block, chain.MustMarshal(padding)...)
-			commit.Block.PartsHash = parts.HashShards(response.Block, nil)
+			commit.Block.PartsHash = parts.HashShards(response.Block)
 			commit.Block.PartCount = parts.CountShards(response.Block)
 			response.Commit = commit.ToProto()
 		}

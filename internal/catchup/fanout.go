@@ -19,6 +19,8 @@ const (
 	// that it adds little to a link that is merely slow.
 	earlyHedgeMargin = 200 * time.Millisecond
 	maxEarlyHedges   = 2
+	// A request waits up to maxBudgetWait for peers that are over their budgets.
+	maxBudgetWait = 4 * time.Second
 	// probeTimeout is how long the first requests for blocks wait for the heights of near peers.
 	probeTimeout   = 40 * time.Millisecond
 	maxPolledPeers = 8
@@ -27,6 +29,7 @@ const (
 )
 
 type outcome struct {
+	peer  p2p.ID
 	reply *reply
 	err   error
 }
@@ -37,13 +40,13 @@ func (c *client) startRequest(ctx context.Context, peer p2p.ID, request *catchup
 	go func() {
 		answer, err := c.waitForReply(ctx, pending)
 		select {
-		case outcomes <- outcome{answer, err}:
+		case outcomes <- outcome{peer, answer, err}:
 		case <-ctx.Done():
 		}
 	}()
 }
 
-// fetchFromAny returns the first reply of a peer that passes filter, and asks each peer at most once. When
+// fetchFromAny returns the first reply of a peer that passes filter, and asks only a busy peer twice. When
 // one is slow it asks the next, at doubling intervals, but still accepts a late reply. It returns errNoPeer only if
 // all such peers are known to lack the data.
 func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *catchuppb.Request) (*reply, error) {
@@ -52,9 +55,12 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 	var asked []p2p.ID
 	var errs []error
 	outcomes, hedgeDelay := make(chan outcome), c.congestion.getHedgeDelay(minHedgeDelay)
-	for {
-		delay, candidates := retryInterval, c.peers.listPeers(filter.without(asked...))
+	for budgetDeadline := time.Now().Add(maxBudgetWait); ; {
+		delay, candidates := retryInterval, c.peers.listPeers(func(status *peerStatus) bool {
+			return filter.without(asked...)(status) && !time.Now().Before(status.busyUntil)
+		})
 		var isLate <-chan struct{}
+		var retry <-chan time.Time
 		switch {
 		case len(candidates) > 0:
 			if len(candidates) > 1 {
@@ -63,6 +69,9 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 			c.startRequest(ctx, candidates[0], request, outcomes)
 			asked = append(asked, candidates[0])
 			delay = hedgeDelay
+		case len(errs) == len(asked) && c.peers.countPeers(filter.without(asked...)) > 0 &&
+			time.Now().Before(budgetDeadline):
+			retry = time.After(busyDuration / 4)
 		case len(errs) == len(asked):
 			errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, errNotHeld) })
 			if c.peers.hasPeer(filter.without(asked...)) {
@@ -77,7 +86,12 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 			if result.err == nil {
 				return result.reply, nil
 			}
-			errs = append(errs, result.err)
+			if errors.Is(result.err, errOverBudget) && time.Now().Before(budgetDeadline) {
+				asked = slices.DeleteFunc(asked, func(peer p2p.ID) bool { return peer == result.peer })
+			} else {
+				errs = append(errs, result.err)
+			}
+		case <-retry:
 		case <-isLate:
 			c.peers.updatePeer(candidates[0], func(status *peerStatus) {
 				status.latency = min(2*(c.peers.estimateLatency(time.Now(), status)+earlyHedgeMargin), maxHedgeDelay)

@@ -65,7 +65,7 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 }
 
 func (s *Syncer) logInitChainWait() {
-	if s.hasKey() && s.getApplicationProblem() == "" && s.peers.getMaxHeight() == 0 {
+	if s.hasKey() && s.getApplicationProblem() == "" && s.peers.getMaxHeight() <= s.config.Executor.GetGenesisHeight() {
 		s.config.Logger.Warn("InitChain waits for a quorum or a peer with blocks; if it replaces the validators, " +
 			"start the signer and run `haltsafe signer pin` with --proxy-app")
 	}
@@ -102,7 +102,9 @@ func (s *Syncer) startChain(ctx context.Context, hasTimedOut bool) error {
 	// Other empty nodes say nothing about the chain. Only a launch needs the guess, so only validators make it.
 	mayGuess := s.hasKey() || !s.config.ExpectsPeers ||
 		s.peers.hasPeer(func(status *peerStatus) bool { return status.isInitialized })
-	if max(s.peers.getMaxHeight(), s.config.Trusted.Height) == 0 && (hasTimedOut && mayGuess || s.config.MayCommit(1)) {
+	genesisHeight := s.config.Executor.GetGenesisHeight()
+	if max(s.peers.getMaxHeight(), s.config.Trusted.Height) <= genesisHeight &&
+		(hasTimedOut && mayGuess || s.config.MayCommit(genesisHeight+1)) {
 		return s.config.Executor.RepeatHandshake(ctx)
 	}
 	return s.syncEmptyApplication(ctx)

@@ -16,6 +16,8 @@ const (
 	// shortSuspension follows a refusal or a timeout, longSuspension data that cannot be used.
 	shortSuspension = time.Second
 	longSuspension  = 10 * time.Second
+	// busyDuration follows a refusal by the peer's budget.
+	busyDuration = 400 * time.Millisecond
 	// timeoutPenalty is the latency that a timeout counts as, which makes its peer the last choice.
 	timeoutPenalty = time.Hour
 	// A block takes about slowStartRoundTrips on an idle connection, and transferTime on the link.
@@ -33,8 +35,9 @@ const (
 type peerStatus struct {
 	id p2p.ID
 	// base is zero until the peer has answered.
-	base, height   int64
-	suspendedUntil time.Time
+	base, height int64
+	// A peer that is over its budget gets no request for a block before busyUntil.
+	suspendedUntil, busyUntil time.Time
 	// isInitialized is set if the peer has answered, and its application has the state of its height.
 	isInitialized bool
 	// load counts outstanding requests, and timeoutCount the unanswered ones since the last prompt delivery.

@@ -31,8 +31,9 @@ const (
 type server struct {
 	config Config
 	queue  chan queuedRequest
-	// leases belongs to the serving goroutine.
+	// leases and budget belong to the serving goroutine.
 	leases leaseTable
+	budget budget
 
 	mutex        sync.Mutex
 	queuedCounts map[p2p.ID]int
@@ -87,7 +88,7 @@ func (s *server) serveRequests(ctx context.Context) error {
 				delete(s.queuedCounts, queued.peer)
 			}
 			s.mutex.Unlock()
-			response := s.answerRequest(ctx, queued.request)
+			response := s.answerWithinBudget(ctx, queued.request)
 			s.leases.recordExchange(time.Now(), queued.peer, queued.request, response)
 			s.sendResponse(queued.peer, queued.request, response)
 		}
@@ -115,7 +116,7 @@ func (s *server) answerRequest(ctx context.Context, request *catchuppb.Request) 
 	var err error
 	switch request.Kind {
 	case catchuppb.Request_BLOCK:
-		response, err = s.loadBlock(request.Height)
+		response, err = s.loadBlock(request.Height, request.AcceptsHint)
 	case catchuppb.Request_STATE_PROOF:
 		response, err = s.loadStateProof(request.Height)
 	case catchuppb.Request_SNAPSHOT_LIST:
@@ -146,7 +147,7 @@ func (s *server) answerRequest(ctx context.Context, request *catchuppb.Request) 
 	}
 }
 
-func (s *server) loadBlock(height int64) (*catchuppb.Response, error) {
+func (s *server) loadBlock(height int64, acceptsHint bool) (*catchuppb.Response, error) {
 	commit, err := s.config.Store.LoadCommit(height)
 	if err != nil {
 		return nil, err
@@ -155,9 +156,14 @@ func (s *server) loadBlock(height int64) (*catchuppb.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := s.config.Store.LoadEncodedBlock(height, commit.Block)
-	return &catchuppb.Response{Block: encoded, Commit: commit.ToProto(),
-		ResultCodes: execution.GetResultCodes(results)}, err
+	response := &catchuppb.Response{Commit: commit.ToProto(), ResultCodes: execution.GetResultCodes(results)}
+	if acceptsHint && s.config.Assembler != nil {
+		response.Hint = s.config.Assembler.FindHint(height, commit.Block)
+	}
+	if response.Hint == nil {
+		response.Block, err = s.config.Store.LoadEncodedBlock(height, commit.Block)
+	}
+	return response, err
 }
 
 func (s *server) loadStateProof(height int64) (*catchuppb.Response, error) {

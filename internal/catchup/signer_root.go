@@ -21,7 +21,7 @@ func (s *Syncer) newSignerAnchor(root *proof.TrustRoot) (trustAnchor, bool) {
 
 // obtainSignerAnchor returns what the key's signer trusts, if the node may lack the validators of InitChain.
 func (s *Syncer) obtainSignerAnchor() (trustAnchor, bool) {
-	if s.config.PollTrustRoot == nil || s.hasBuiltInApplication() || s.getHeight() > 0 {
+	if s.config.PollTrustRoot == nil || s.hasBuiltInApplication() || !s.config.Executor.State().IsGenesis() {
 		return trustAnchor{}, false
 	}
 	root, _ := s.config.PollTrustRoot()
@@ -39,5 +39,6 @@ func (s *Syncer) mayReplaceValidators() bool {
 		return isConnected
 	}
 	anchor, isValid := s.newSignerAnchor(root)
-	return isValid && anchor.height == 0 && anchor.sets[0].Hash() != s.config.GenesisValidatorsHash
+	return isValid && anchor.height == s.config.Executor.GetGenesisHeight() &&
+		anchor.sets[0].Hash() != s.config.GenesisValidatorsHash
 }

@@ -129,8 +129,8 @@ func (s *Syncer) restoreOffer(ctx context.Context, candidate *verifiedOffer) err
 
 // obtainCheckpoint returns the engine state of height from the store, or else from a peer that passes filter.
 func (s *Syncer) obtainCheckpoint(ctx context.Context, filter peerFilter, height int64) (store.Checkpoint, error) {
-	// The stored state of height 0 may be the one from before InitChain.
-	if height > 0 && height <= s.getHeight() {
+	// The stored genesis state may be the one from before InitChain.
+	if height > s.config.Executor.GetGenesisHeight() && height <= s.getHeight() {
 		state, err := s.config.Store.LoadState(height)
 		return store.Checkpoint{State: state}, err
 	}

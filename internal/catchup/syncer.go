@@ -45,6 +45,16 @@ const DefaultMaxBacklogBytes = 128 << 20
 // ArchiveSnapshotDelay is ample for connecting to the known peers, and short of the 30 s in which a halt must end.
 const ArchiveSnapshotDelay = 10 * time.Second
 
+// Assembler builds recent blocks from the transactions that a node already holds.
+type Assembler interface {
+	// FindHint returns what another node's AssembleBlock needs, or nil.
+	FindHint(height int64, id chain.BlockID) []byte
+	// CanAssemble reports whether the node receives the transactions of new blocks.
+	CanAssemble() bool
+	// AssembleBlock returns the block's encoding, or nil after a timeout.
+	AssembleBlock(ctx context.Context, height int64, id chain.BlockID, hint []byte) []byte
+}
+
 // Config holds what a Syncer works on.
 type Config struct {
 	Host        *p2p.Host
@@ -53,6 +63,8 @@ type Config struct {
 	Application abci.Application
 	Logger      *slog.Logger
 	Now         func() time.Time
+	// Assembler may be nil.
+	Assembler Assembler
 	// GenesisState, if set, has the validators from which the links start.
 	GenesisState *chain.State
 	// GenesisValidatorsHash is that of the set in the genesis file, before InitChain.
@@ -76,6 +88,10 @@ type Config struct {
 	HaltHeight int64
 	// MayCommit, if set, must allow a block that has no known successor. It must not block.
 	MayCommit func(height int64) bool
+	// GetLoad, if set, returns the utilization of the node's processor or uplink, from 0 to 1.
+	GetLoad func() float64
+	// RunInBackground, if set, is that of platform.Environment.
+	RunInBackground func(work func())
 	// SendToValidator passes payload to HandleRoutedMessage at the nodes of a validator, if it can.
 	SendToValidator func(to chain.Address, payload []byte)
 }
@@ -107,6 +123,12 @@ func New(config Config) *Syncer {
 	config.HaltHeight = cmp.Or(config.HaltHeight, math.MaxInt64)
 	if config.MayCommit == nil {
 		config.MayCommit = func(int64) bool { return true }
+	}
+	if config.GetLoad == nil {
+		config.GetLoad = func() float64 { return 0 }
+	}
+	if config.RunInBackground == nil {
+		config.RunInBackground = func(work func()) { work() }
 	}
 	peers := newPeerTable(config.Host.EstimateRoundTrip)
 	syncer := &Syncer{config: config, peers: peers, client: newClient(config.Host, peers), server: newServer(config),

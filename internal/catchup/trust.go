@@ -98,13 +98,11 @@ func (a trustAnchor) advanceTo(link *store.Link) trustAnchor {
 
 func (a trustAnchor) isPunishable(now time.Time) bool { return now.Sub(a.blockTime) < a.evidencePeriod }
 
-// checkTrust accepts link if enough trusted validators signed it. While a double vote since the anchor
-// is still punishable, more than 1/3 suffices, as in CometBFT's light client: one of them is honest.
-// Later it takes more than 2/3, the share that could also forge blocks for this node.
+// checkTrust accepts link if its signers satisfy chain.IsTrustedPower in one of the anchor's validator sets.
 func (a trustAnchor) checkTrust(link *store.Link, now time.Time) error {
 	for _, set := range a.sets {
-		power := execution.SumTrustedPower(set, link.Validators, link.Commit)
-		if set.HasQuorum(power) || a.isPunishable(now) && set.ExceedsOneThird(power) {
+		power := chain.SumTrustedPower(set, link.Validators, link.Commit)
+		if chain.IsTrustedPower(power, set.TotalPower(), a.isPunishable(now)) {
 			return nil
 		}
 	}

@@ -51,11 +51,6 @@ func (b *Block) Encode() ([]byte, error) {
 	return wire.MarshalVT()
 }
 
-// EncodeBody returns the bytes with which the encoding of a block with transactions ends.
-func EncodeBody(transactions [][]byte) []byte {
-	return MustMarshal(&chainpb.Block{Transactions: transactions})
-}
-
 // maxClaimElements is several times the claims, members and signatures of any valid block.
 const maxClaimElements = 1 << 16
 

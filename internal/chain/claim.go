@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
-	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
 // MaxClaimMembers is the size of the largest signer cluster.
@@ -182,14 +181,6 @@ func (b *claimBatch) addClaim(claim, predecessor *Claim) error {
 }
 
 func (b *claimBatch) verifySignatures() error {
-	// The claims of one cluster share their signers.
-	points := map[PublicKey]*signature.Point{}
-	for index, check := range b.checks {
-		if points[check.Key] == nil {
-			points[check.Key] = new(signature.DecompressPoint(check.Key))
-		}
-		b.checks[index].point = points[check.Key]
-	}
 	isValid, verdicts := VerifyBatch(b.checks)
 	if isValid {
 		return nil

@@ -20,13 +20,8 @@ func NewEvidence(set *ValidatorSet, index int, first, second SignedMessage, bloc
 	if first.Position != second.Position || (first.Step != StepPrevote && first.Step != StepPrecommit) {
 		return nil, fmt.Errorf("messages %v and %v are not votes in one slot", first.Message, second.Message)
 	}
-	convertVote := func(signed SignedMessage) *cmttypes.Vote {
-		vote := signed.toCometVote()
-		vote.ValidatorAddress, vote.ValidatorIndex, vote.Signature = set.validators[index].Address[:], int32(index),
-			signed.Signature[:]
-		return vote
-	}
-	evidence, err := cmttypes.NewDuplicateVoteEvidence(convertVote(first), convertVote(second), blockTime, set.ToComet())
+	evidence, err := cmttypes.NewDuplicateVoteEvidence(set.ToCometVote(index, first), set.ToCometVote(index, second),
+		blockTime, set.ToComet())
 	if err != nil {
 		return nil, fmt.Errorf("build evidence: %w", err)
 	}

@@ -81,6 +81,14 @@ func (m Message) toCometVote() *cmttypes.Vote {
 	}
 }
 
+// ToCometVote converts a prevote or precommit of validator index.
+func (set *ValidatorSet) ToCometVote(index int, signed SignedMessage) *cmttypes.Vote {
+	vote := signed.toCometVote()
+	vote.ValidatorAddress, vote.ValidatorIndex = set.validators[index].Address[:], int32(index)
+	vote.Signature = signed.Signature[:]
+	return vote
+}
+
 // ToProto converts the message to its wire form.
 func (m Message) ToProto() *chainpb.Message {
 	return &chainpb.Message{

@@ -8,9 +8,9 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
-// ApplyUpdate returns the parameters after an application's update, which may be nil. It fails for one that
-// this engine cannot honor. A block size above MaxBlockBytesLimit is honored by building smaller blocks.
-func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams) (Params, error) {
+// ApplyUpdate returns the parameters after an application's update at height, which may be nil. It fails for one that
+// this engine cannot honor under rules. A block size above MaxBlockBytesLimit is honored by building smaller blocks.
+func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams, rules RulesVersion, height int64) (Params, error) {
 	if update == nil {
 		return p, nil
 	}
@@ -19,8 +19,22 @@ func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams) (Params, error) {
 	if wire := updated.ToProto(); wire.Equal(current.ToProto()) {
 		return p, nil
 	}
-	if err := checkUpdatedParams(updated); err != nil {
+	next, err := p.replaceCometParams(updated)
+	if err == nil {
+		err = current.ValidateUpdate(update, height)
+	}
+	if err == nil && updated.ABCI.VoteExtensionsEnableHeight != 0 && rules < RulesV4 {
+		err = fmt.Errorf("vote extensions need rules version %d, but version %d is in force", RulesV4, rules)
+	}
+	if err != nil {
 		return p, fmt.Errorf("the application's update of the consensus parameters cannot be applied: %w", err)
+	}
+	return next, nil
+}
+
+func (p Params) replaceCometParams(updated cmttypes.ConsensusParams) (Params, error) {
+	if err := checkUpdatedParams(updated); err != nil {
+		return p, err
 	}
 	p.updated = &updated
 	p.MaxEvidenceAgeBlocks = updated.Evidence.MaxAgeNumBlocks
@@ -33,9 +47,6 @@ func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams) (Params, error) {
 
 func checkUpdatedParams(updated cmttypes.ConsensusParams) error {
 	switch {
-	case updated.ABCI.VoteExtensionsEnableHeight != 0:
-		return fmt.Errorf("abci.vote_extensions_enable_height is %d, but vote extensions are not supported",
-			updated.ABCI.VoteExtensionsEnableHeight)
 	case updated.Block.MaxBytes != -1 && updated.Block.MaxBytes < MinBlockBytesLimit:
 		return fmt.Errorf("block.max_bytes is %d, expected -1 or at least %d", updated.Block.MaxBytes,
 			MinBlockBytesLimit)

@@ -5,11 +5,21 @@ import (
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 )
+
+func TestVoteExtensionsNeedFourthRules(t *testing.T) {
+	params := chaintest.NewChain(1).State.Params
+	update := &cmtproto.ConsensusParams{Abci: &cmtproto.ABCIParams{VoteExtensionsEnableHeight: 100}}
+	_, err := params.ApplyUpdate(update, chain.RulesV3, 1)
+	require.ErrorContains(t, err, "vote extensions need rules version 4")
+	_, err = params.ApplyUpdate(update, chain.RulesV4, 1)
+	require.NoError(t, err)
+}
 
 func TestSetTooLargeForAHaltProofIsRefused(t *testing.T) {
 	full := chaintest.NewChain(slices.Repeat([]int64{1}, 2500)...)

@@ -22,13 +22,13 @@ type State struct {
 	ChainID     string
 	GenesisHash Hash
 	Params      Params
-	// Height is that of the last committed block, and zero at genesis.
+	// Height is that of the last committed block, and at genesis one below the initial height.
 	Height int64
 	// Rules apply to the block at Height+1.
 	Rules RulesVersion
 	// RulesHeight is the first block under Rules, or zero if they are those of the genesis file.
 	RulesHeight int64
-	// LastBlockID at genesis is nil, with the genesis time.
+	// LastBlockID at genesis has the genesis time, and is nil without a Predecessor.
 	LastBlockID BlockID
 	// LastValidators signed Height, and is nil at genesis. Validators sign Height+1, NextValidators Height+2.
 	LastValidators, Validators, NextValidators *ValidatorSet
@@ -39,6 +39,20 @@ type State struct {
 	History          *History
 	AppHash          []byte
 	LastResultsHash  Hash
+}
+
+// IsGenesis reports whether the next block is the first, which has no last commit.
+func (s *State) IsGenesis() bool { return s.LastValidators == nil }
+
+// GetSigners returns the validators of the last block or of the one after it, and nil for any other height.
+func (s *State) GetSigners(height int64) *ValidatorSet {
+	switch height {
+	case s.Height:
+		return s.LastValidators
+	case s.Height + 1:
+		return s.Validators
+	}
+	return nil
 }
 
 // ToProto converts the state to its wire form.
@@ -105,7 +119,8 @@ func StateFromProto(wire *chainpb.State) (*State, error) {
 	state.Claims, errs[6] = ClaimTableFromProto(wire.GetClaims())
 	state.EvidenceSubjects, errs[8] = evidenceSubjectsFromProto(wire.GetEvidenceSubjects())
 	state.History, errs[9] = historyFromProto(wire.GetHistory())
-	if state.Height > 0 {
+	// Only rules version 4 has a genesis above height 0.
+	if state.Height > 0 && (state.Rules < RulesV4 || wire.GetLastValidators() != nil) {
 		state.LastValidators, errs[7] = ValidatorSetFromProto(wire.GetLastValidators())
 	}
 	if err := errors.Join(errs[:]...); err != nil {

@@ -32,7 +32,7 @@ func (s *State) Advance(
 	}
 	if err == nil && s.Rules >= RulesV2 {
 		next.History = s.advanceHistory(id.Time)
-		next.Params, err = s.Params.ApplyUpdate(response.ConsensusParamUpdates)
+		next.Params, err = s.Params.ApplyUpdate(response.ConsensusParamUpdates, s.Rules, next.Height)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("advance state to height %d: %w", next.Height, err)

@@ -77,7 +77,7 @@ func newGenesisCommand() *cobra.Command {
 		return writeNewGenesis(arguments[0], genesis)
 	}
 	command := &cobra.Command{Use: "genesis", Short: "Create the genesis file of a new chain", Example: example}
-	command.AddCommand(create, newGenesisExportCommand())
+	command.AddCommand(create, newGenesisExportCommand(), newGenesisTakeoverCommand())
 	return command
 }
 

@@ -135,8 +135,10 @@ func newNodeStartCommand() *cobra.Command {
 				override()
 			}
 		}
-		node.ConfigureRuntime()
-		return node.RunWithConfig(command.Context(), *home, config, platform.NewProduction())
+		node.ConfigureRuntime(command.Context())
+		environment := platform.NewProduction()
+		environment.RunInBackground = platform.RunAtLowPriority
+		return node.RunWithConfig(command.Context(), *home, config, environment)
 	}
 	return command
 }

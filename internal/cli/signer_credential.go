@@ -37,8 +37,7 @@ func newCredentialIssueCommand() *cobra.Command {
 		Short: "Let Haltsafe nodes use a set of keys each",
 		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy " +
 			"the\n" +
-			"file to the same path in the node's home. A running node loads it within a second. Only one that is built\n" +
-			"with -tags mesh can have several keys, or change its key without a restart.\n" +
+			"file to the same path in the node's home. A running node loads it within a second.\n" +
 			"The file replaces the node's earlier one for this cluster, so it lists all keys that the node is to use.\n" +
 			"The command needs the key passphrase: each key endorses the node, which ranks it among its peers.\n" +
 			"The cluster must be running, or all of its homes must still lie, stopped, beside the admin home.\n" +
@@ -241,9 +240,10 @@ func newCredentialRotateCommand() *cobra.Command {
 func newCredentialObserverCommand() *cobra.Command {
 	var output string
 	command := &cobra.Command{
-		Use:     "observer NAME",
-		Short:   "Write a read-only home for on-call staff",
-		Long:    "It holds no consensus key, needs no passphrase, and runs only the status, journal and list commands.",
+		Use:   "observer NAME",
+		Short: "Write a read-only home for on-call staff or an audit job",
+		Long: "It holds no consensus key, needs no passphrase, and runs only commands that read, such as status,\n" +
+			"check-stop, journal and audit export.",
 		Example: "  haltsafe signer credential observer on-call --home cluster/admin --output on-call",
 		Args:    cobra.ExactArgs(1),
 	}

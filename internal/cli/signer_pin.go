@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/internal/predecessor"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 )
@@ -20,7 +22,7 @@ import (
 func newSignerPinCommand() *cobra.Command {
 	var genesisSource, chainID, nodeURL, headerHash, proxyApp string
 	var height int64
-	var wasNeverLaunched bool
+	var options admin.PinOptions
 	command := &cobra.Command{
 		Use:   "pin",
 		Short: "Set the genesis or header from which the replicas verify a chain",
@@ -50,7 +52,7 @@ func newSignerPinCommand() *cobra.Command {
 		if nodeURL != "" {
 			root, err = fetchTrustRoot(command.Context(), state, nodeURL, height, headerHash)
 		}
-		options := admin.PinOptions{MayStopSigning: *mayStopSigning, WasNeverLaunched: wasNeverLaunched}
+		options.MayStopSigning, options.InitialHeight = *mayStopSigning, genesis.InitialHeight
 		if err == nil {
 			err = cluster.PinTrustRoot(command.Context(), genesis.ChainID, root, options)
 		}
@@ -67,8 +69,10 @@ func newSignerPinCommand() *cobra.Command {
 	command.Flags().StringVar(&headerHash, "header-hash", "", "hash of the header")
 	command.Flags().StringVar(&proxyApp, "proxy-app", "",
 		"tcp:// or unix:// address of an empty external application whose InitChain changes the validators or parameters")
-	command.Flags().BoolVar(&wasNeverLaunched, "never-launched", false,
+	command.Flags().BoolVar(&options.WasNeverLaunched, "never-launched", false,
 		"state that the genesis which this pin replaces has never had a block")
+	command.Flags().BoolVar(&options.HasLatestHomes, "latest-homes", false,
+		"state that this admin home made the latest pin and, for a pin by 0.2.0, that the replicas still have their logs")
 	command.MarkFlagsRequiredTogether("node", "height", "header-hash")
 	return command
 }
@@ -78,6 +82,9 @@ func computeGenesisState(ctx context.Context, genesis *chain.Genesis, proxyApp s
 	state, err := genesis.NewState()
 	if err != nil || proxyApp == "" {
 		return state, err
+	}
+	if genesis.Predecessor != nil {
+		return nil, errors.New("a chain with a predecessor has no InitChain: omit --proxy-app")
 	}
 	application, err := execution.DialApplication(ctx, proxyApp, slog.Default())
 	if err != nil {
@@ -99,8 +106,7 @@ func computeGenesisState(ctx context.Context, genesis *chain.Genesis, proxyApp s
 func fetchTrustRoot(
 	ctx context.Context, genesis *chain.State, nodeURL string, height int64, headerHash string,
 ) (root proof.TrustRoot, err error) {
-	const timeoutSeconds, pageSize = 30, 100
-	rpc, err := rpchttp.NewWithTimeout(nodeURL, "/websocket", timeoutSeconds)
+	rpc, err := rpchttp.NewWithTimeout(nodeURL, "/websocket", rpcTimeoutSeconds)
 	if err != nil {
 		return root, err
 	}
@@ -111,20 +117,13 @@ func fetchTrustRoot(
 	if actual := commit.Hash().String(); !strings.EqualFold(actual, headerHash) || actual == "" {
 		return root, fmt.Errorf("header %d of %s has hash %s, expected %s", height, nodeURL, actual, headerHash)
 	}
-	var validators []chain.Validator
-	for page, isComplete := 1, false; !isComplete; page++ {
-		result, err := rpc.Validators(ctx, new(height+1), &page, new(pageSize))
-		if err != nil {
-			return root, err
-		}
-		for _, entry := range result.Validators {
-			validator := chain.Validator{Power: entry.VotingPower}
-			if err := chain.CopyExact("validator key", validator.PublicKey[:], entry.PubKey.Bytes()); err != nil {
-				return root, err
-			}
-			validators = append(validators, validator)
-		}
-		isComplete = page*pageSize >= result.Total
+	listed, err := predecessor.FetchValidators(ctx, rpc, height+1)
+	if err != nil {
+		return root, err
+	}
+	validators, err := predecessor.ConvertValidators(listed)
+	if err != nil {
+		return root, err
 	}
 	return proof.NewHeaderTrustRoot(genesis.GenesisHash, genesis.Params, commit.Header, validators)
 }

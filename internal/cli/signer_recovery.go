@@ -110,7 +110,7 @@ func newSignerConfirmLaunchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		keys, err := cluster.ConfirmLaunch(command.Context(), state.ChainID, state.GenesisHash, names)
+		keys, err := cluster.ConfirmLaunch(command.Context(), state, names)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "%d keys can start chain %s.\n", len(keys), state.ChainID)
 		}

@@ -60,9 +60,6 @@ type BlockUnavailable struct {
 	Block  chain.BlockID
 }
 
-// BodyAnnounced reports that the proposer of round 0 has started to send its transactions.
-type BodyAnnounced struct{ Height int64 }
-
 // BlockProgress reports that the node has received verified data that it lacked for the block proposed in Round. It
 // restarts the timeout for that block, so the caller sends it several times per Timeouts.MinPropose while data arrives.
 type BlockProgress struct {
@@ -74,19 +71,6 @@ type BlockProgress struct {
 type BlockStored struct {
 	Height int64
 	Block  chain.BlockID
-}
-
-// RoleOverride replaces Config.Role while one of a key's nodes is congested. Without IsSet it restores it.
-type RoleOverride struct {
-	Role  Role
-	IsSet bool
-}
-
-// Congestion lists the validators that say they cannot keep up. Nobody waits for their proposals or late precommits,
-// nor for the proposals of the Withholders, which have stopped forwarding blocks.
-type Congestion struct {
-	Height                  int64
-	Validators, Withholders chain.Bitmap
 }
 
 // Timer answers ScheduleTimer.
@@ -124,11 +108,8 @@ func (BlockBuilt) isEvent()       {}
 func (SlowBuild) isEvent()        {}
 func (BlockValidated) isEvent()   {}
 func (BlockUnavailable) isEvent() {}
-func (BodyAnnounced) isEvent()    {}
 func (BlockProgress) isEvent()    {}
 func (BlockStored) isEvent()      {}
-func (RoleOverride) isEvent()     {}
-func (Congestion) isEvent()       {}
 func (Timer) isEvent()            {}
 func (SetKeys) isEvent()          {}
 func (SignResults) isEvent()      {}

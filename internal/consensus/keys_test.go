@@ -110,7 +110,7 @@ func TestUnreadBurnedAndSlowKeysDelayNoOther(t *testing.T) {
 func TestKeysVotePastTheirOwnNodesAbsentProposer(t *testing.T) {
 	node := newManyKeyNode(t, RolePrimary, 0, 9)
 	require.Equal(t, node.getKey(0).Address(), takeEffect[BuildBlock](node).Proposer)
-	node.handle(Congestion{Height: 1, Validators: chain.Bitmap{1}})
+	node.handle(Reachability{Reachable: chain.Bitmap{0b11111110, 0b11}})
 	node.takeRequests(0, chain.StepPrevote, nilBlock, 9)
 	node.requireNoRequest()
 	node.handle(BlockBuilt{Height: 1, Block: blockX})
@@ -121,7 +121,7 @@ func TestStandbyHedgesOnlyForKeysWhosePrimaryRuns(t *testing.T) {
 	node := newManyKeyNode(t, RoleStandby, 8, 9)
 	silent := protocol.SignResult{Outcome: protocol.OutcomeSigned, PrimarySilent: true}
 	node.handle(SignResults{Results: []KeyResult{{Key: node.getKey(9), SignResult: silent}}})
-	node.handle(Congestion{Height: 1, Validators: chain.Bitmap{1}})
+	node.handle(Reachability{Reachable: chain.Bitmap{0b11111110, 0b11}})
 	node.takeRequests(0, chain.StepPrevote, nilBlock, 9)
 	node.requireNoRequest()
 	node.advanceClock(timeouts.Hedge)

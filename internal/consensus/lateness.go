@@ -34,15 +34,24 @@ func (m *Machine) observeArrival(round int32, buildDuration time.Duration) {
 // observeSlowBuild counts as a late proposal, which a proposer that has voted can no longer sign. Silence does not,
 // since the turns of hung applications would then grow ever longer.
 func (m *Machine) observeSlowBuild(event SlowBuild) {
-	if event.Height == m.height.number && m.isLate(event.Round) && m.getProposerAddress(event.Round) == event.Proposer {
+	// The notice precedes the signed proposal, which may still miss the timeout of the current round.
+	isOverdue := event.Round == m.round.number && m.now >= m.getDueTime()+m.config.Timeouts.Propose
+	isLate := m.isLate(event.Round) || isOverdue && m.canExtendTimeout(event.Round)
+	if event.Height == m.height.number && isLate && m.getProposerAddress(event.Round) == event.Proposer {
 		m.extendTimeout(event.Round, 0)
+		// A skipped turn still starts a build, which delays that node's later builds and validations.
+		m.reputation.recordSuccess(event.Proposer)
 	}
 }
 
 // isLate reports whether a proposal of round would be late now, and may add to the extension.
 func (m *Machine) isLate(round int32) bool {
 	hasExpired := round < m.round.number || round == m.round.number && m.round.hasExpiredTimeout
-	return hasExpired && round >= m.height.lateness.firstRound && m.height.presence.reachable != nil
+	return hasExpired && m.canExtendTimeout(round)
+}
+
+func (m *Machine) canExtendTimeout(round int32) bool {
+	return round >= m.height.lateness.firstRound && m.height.presence.reachable != nil
 }
 
 func (m *Machine) extendTimeout(round int32, minExtension time.Duration) {

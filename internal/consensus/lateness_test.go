@@ -91,3 +91,38 @@ func TestSlowBuildExtendsTimeoutThatHasNotExpired(t *testing.T) {
 	// Round 0 began before a quorum was reachable.
 	require.Equal(t, 3*timeouts.Propose, node.machine.height.lateness.extension)
 }
+
+// Rounds that others end add no timeout steps, so only the notice can end this node's short timeouts.
+func TestWaitForSlowProposalAfterOneSlowBuildNotice(t *testing.T) {
+	node := newLightTestNode(t)
+	node.failRound(0)
+	node.failRound(1)
+	node.handle(SlowBuild{Height: 1, Round: 1, Proposer: node.machine.getProposerAddress(1)})
+	require.True(t, node.runSlowRound(timeouts.Propose*3/2, 0))
+}
+
+func TestSlowBuildNoticeExtendsCurrentRoundOnlyAfterProposeTimeout(t *testing.T) {
+	for _, noticeDelay := range []time.Duration{timeouts.Propose / 2, timeouts.Propose * 5 / 4} {
+		node := newLightTestNode(t)
+		node.machine.proposalTime = timeouts.Propose * 11 / 10
+		node.failRound(0)
+		node.effects = nil
+		node.advanceClock(noticeDelay)
+		node.handle(SlowBuild{Height: 1, Round: 1, Proposer: node.machine.getProposerAddress(1)})
+		node.requireNoRequest()
+		require.Equal(t, noticeDelay > timeouts.Propose, node.runSlowRound(timeouts.Propose*3/2-noticeDelay, 0))
+	}
+}
+
+func TestAwaitTimedOutProposerAtNextHeightAfterSlowBuildNotice(t *testing.T) {
+	node := newLightTestNode(t)
+	node.failRound(0)
+	node.advanceClock(2 * timeouts.Propose)
+	node.receiveVotes(1, chain.StepPrevote, nilBlock, 0, 1, 2)
+	node.failRound(1)
+	proposer := node.machine.getProposerAddress(1)
+	node.handle(SlowBuild{Height: 1, Round: 1, Proposer: proposer})
+	node.commitHeight(0, 1, 2, 3)
+	require.Equal(t, proposer, node.machine.getProposerAddress(0))
+	node.requireNoRequest()
+}

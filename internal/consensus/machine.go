@@ -38,8 +38,6 @@ type Config struct {
 	Keys     []chain.PublicKey
 	Role     Role
 	Timeouts Timeouts
-	// SeesAllPrecommits is set if the network brings late precommits to every node, and not just to the next proposers.
-	SeesAllPrecommits bool
 }
 
 // Machine runs consensus for one node. It is not safe for concurrent use.
@@ -47,7 +45,6 @@ type Machine struct {
 	config          Config
 	keys            []*ownKey
 	keysByPublicKey map[chain.PublicKey]*ownKey
-	roleOverride    RoleOverride
 	reputation      reputation
 	// These are moving averages of the time from when a block was due to its proposal, and from there to its decision.
 	proposalTime, roundTime time.Duration
@@ -101,7 +98,7 @@ type roundState struct {
 	proposer   proposerState
 	// anyQuorumAt and closingQuorumAt start the timeouts of lines 34 and 47.
 	anyQuorumAt, closingQuorumAt instant
-	hasExpiredTimeout, hasBody   bool
+	hasExpiredTimeout            bool
 }
 
 // NewMachine returns a machine that waits for StartHeight.
@@ -160,15 +157,6 @@ func (m *Machine) recordEvent(event Event) {
 		}
 	case BlockStored:
 		m.markBlockStored(event)
-	case BodyAnnounced:
-		m.round.hasBody = m.round.hasBody || event.Height == m.height.number && m.round.number == 0
-	case RoleOverride:
-		m.roleOverride = event
-	case Congestion:
-		if event.Height == m.height.number {
-			m.height.presence.congested = event.Validators
-			m.height.presence.withholders = event.Withholders
-		}
 	case Timer:
 		m.timerSet = instant{}
 	case SetKeys:

@@ -15,7 +15,7 @@ func TestWaitLongerForProposalInOverload(t *testing.T) {
 	}
 	node.machine.SetOverloadDelay(overloadDelay)
 	node.advanceClock(node.machine.height.schedule.dueAt - node.now)
-	require.Equal(t, 2*timeouts.Hedge+overloadDelay, node.measureWithheldTurn())
+	require.Equal(t, 4*timeouts.Hedge+overloadDelay, node.measureWithheldTurn())
 }
 
 func TestWaitLongerForProposalAfterTwoSilentRounds(t *testing.T) {

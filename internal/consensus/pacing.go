@@ -40,9 +40,10 @@ func (s *schedule) follow(previous schedule, proposedAt instant) {
 
 func (m *Machine) getDueTime() time.Duration { return max(m.round.startedAt, m.height.schedule.dueAt) }
 
-// getLatePrecommitDeadline returns the time until which a proposer waits for the rest of the previous
-// commit. The long window applies only to regular signers, so one that is often late cannot slow the chain.
-func (m *Machine) getLatePrecommitDeadline() time.Duration {
+// getLatePrecommitDeadline returns the time until which a proposer waits for the rest of the previous commit. The
+// long window applies only to regular signers, so one that is often late cannot slow the chain. With isOwnWait unset,
+// the result is the latest of any node, whatever lapses and votes that node has seen.
+func (m *Machine) getLatePrecommitDeadline(isOwnWait bool) time.Duration {
 	previous, presence := m.previous, &m.height.presence
 	switch {
 	case previous == nil || previous.finished.power == previous.validators.TotalPower():
@@ -50,14 +51,20 @@ func (m *Machine) getLatePrecommitDeadline() time.Duration {
 	case !presence.hasRecorded:
 		return m.getExpectedPrecommitDeadline()
 	}
-	schedule := m.height.schedule
+	schedule, missing := m.height.schedule, presence.active.Without(previous.finished.members)
+	if isOwnWait && missing.Count() == 0 {
+		return m.round.startedAt
+	}
 	deadline := previous.decidedAt + min(m.config.Timeouts.LatePrecommit, schedule.interval)
-	for index := range presence.listRegularSigners().Without(m.listFinishedValidators()).All() {
-		if !presence.isSlowSigner(index) {
+	for index := range missing.All() {
+		switch record := presence.attendance[index]; {
+		case !record.mayBeRegular(), isOwnWait && !record.isRegular():
+		case record.isSlow():
+			affordable := schedule.dueAt + maxSlowLagIntervals*max(schedule.interval, time.Second)
+			deadline = max(deadline, min(m.getExpectedPrecommitDeadline(), affordable))
+		default:
 			return m.getExpectedPrecommitDeadline()
 		}
-		affordable := schedule.dueAt + maxSlowLagIntervals*max(schedule.interval, time.Second)
-		deadline = max(deadline, min(m.getExpectedPrecommitDeadline(), affordable))
 	}
 	return deadline
 }
@@ -70,16 +77,21 @@ func (m *Machine) getExpectedPrecommitDeadline() time.Duration {
 	// Beyond a lag that the following blocks can make up, signers that are always late would set the pace.
 	affordable := schedule.dueAt + (maxLagIntervals-1)*max(schedule.interval, time.Second)
 	deadline = min(deadline, max(affordable, previous.decidedAt+timeouts.ExpectedPrecommit*2/3))
-	// The voters may not have expected this round's proposer, which then has to ask the relays.
+	// The voters may not have expected this round's proposer, whose late precommits may still be in transit.
 	return max(deadline, m.round.startedAt+timeouts.LatePrecommit)
 }
 
 // getExpectedProposalTime returns when the round's proposer stops waiting for precommits, if it has this node's. One
 // whose own precommit is missing has probably failed, and the next round can start while its successor waits.
 func (m *Machine) getExpectedProposalTime() time.Duration {
-	if !m.config.SeesAllPrecommits || m.previous == nil ||
-		!m.listFinishedValidators().Has(m.height.validators.ProposerAt(m.round.number)) {
+	if m.previous == nil || !m.listFinishedValidators().Has(m.height.validators.ProposerAt(m.round.number)) {
 		return m.getDueTime()
 	}
-	return max(m.getDueTime(), m.getLatePrecommitDeadline(), min(m.previous.extendedAt, m.getExpectedPrecommitDeadline()))
+	expected := max(m.getDueTime(), m.getLatePrecommitDeadline(false),
+		min(m.previous.extendedAt, m.getExpectedPrecommitDeadline()))
+	if m.round.number == 0 && m.reputation[m.getProposerAddress(0)].count == 0 {
+		// It has just voted, so it is more likely to lag behind this node than to have failed.
+		expected += 2 * m.config.Timeouts.Hedge
+	}
+	return expected
 }

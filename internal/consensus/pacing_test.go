@@ -28,26 +28,26 @@ func TestNetworkDelayDoesNotLengthenInterval(t *testing.T) {
 }
 
 // startLateHeight brings a node to height 3, where it proposes, long after the block was due.
-func startLateHeight(t *testing.T, firstSigners []int) *testNode {
+func startLateHeight(t *testing.T, firstSigners, prevoters []int) *testNode {
 	node := newTestNode(t, 2)
 	node.commitHeight(firstSigners...)
 	node.receiveProposal(0, blockX, noRound)
+	node.receiveVotes(0, chain.StepPrevote, blockX, prevoters...)
 	node.advanceClock(1500 * time.Millisecond)
 	node.commitHeight(0, 1, 2)
-	requireNoEffect[BuildBlock](node)
 	return node
 }
 
 func TestProposerWaitsForLatePrecommits(t *testing.T) {
 	for name, test := range map[string]struct {
-		firstSigners []int
-		window       time.Duration
+		firstSigners, prevoters []int
+		window                  time.Duration
 	}{
-		"missing validator signed the block before": {[]int{0, 1, 2, 3}, timeouts.ExpectedPrecommit},
-		"missing validator was already absent":      {[]int{0, 1, 2}, timeouts.LatePrecommit},
+		"missing validator signed the block before": {[]int{0, 1, 2, 3}, []int{0}, timeouts.ExpectedPrecommit},
+		"missing validator has just returned":       {[]int{0, 1, 2}, []int{3}, timeouts.LatePrecommit},
 	} {
 		t.Run(name, func(t *testing.T) {
-			node := startLateHeight(t, test.firstSigners)
+			node := startLateHeight(t, test.firstSigners, test.prevoters)
 			node.advanceClock(test.window - 1)
 			requireNoEffect[BuildBlock](node)
 			node.advanceClock(1)
@@ -56,8 +56,13 @@ func TestProposerWaitsForLatePrecommits(t *testing.T) {
 	}
 }
 
+func TestProposerDoesNotWaitForDarkValidator(t *testing.T) {
+	takeEffect[BuildBlock](startLateHeight(t, []int{0, 1, 2}, []int{0}))
+}
+
 func TestLastPrecommitEndsWindow(t *testing.T) {
-	node := startLateHeight(t, []int{0, 1, 2, 3})
+	node := startLateHeight(t, []int{0, 1, 2, 3}, []int{0})
+	requireNoEffect[BuildBlock](node)
 	node.handle(Votes{Group: node.chain.SignGroup(node.validators, node.lastCommit.Message, 3)})
 	takeEffect[BuildBlock](node)
 }
@@ -149,7 +154,7 @@ func TestAbsenceSurvivesAChangeOfPower(t *testing.T) {
 	node.updates = []chain.Validator{absent}
 	node.commitHeight(0, 1, 2)
 	require.Equal(t, absent.Address, node.validators.At(0).Address)
-	require.Equal(t, node.now+timeouts.LatePrecommit, node.machine.getLatePrecommitDeadline())
+	require.Equal(t, node.now+timeouts.LatePrecommit, node.machine.getLatePrecommitDeadline(false))
 }
 
 func TestProposerOfALaterRoundWaitsForMissingPrecommits(t *testing.T) {
@@ -173,7 +178,8 @@ func TestSilenceTimeoutFollowsSlowProposals(t *testing.T) {
 		node.advanceClock(node.machine.getDueTime() - node.now + delay)
 		node.commitHeight(0, 1, 2, 3)
 	}
-	require.Greater(t, node.machine.getSilenceTimeout(), delay)
+	deadline := node.machine.getExpectedProposalTime() + node.machine.getSilenceTimeout()
+	require.Greater(t, deadline, node.machine.getDueTime()+delay)
 }
 
 // newLateSignerNodes returns two nodes at a height whose last commit lacks a regular signer. The first is the proposer
@@ -181,7 +187,6 @@ func TestSilenceTimeoutFollowsSlowProposals(t *testing.T) {
 func newLateSignerNodes(t *testing.T, missingIndex int) (proposer, voter *testNode) {
 	proposer, voter = newTestNode(t, 1), newTestNode(t, nonProposer)
 	for _, node := range []*testNode{proposer, voter} {
-		node.machine.config.SeesAllPrecommits = true
 		for range 19 {
 			node.commitWhenDue()
 		}
@@ -198,7 +203,7 @@ func TestVoterOutwaitsProposerThatWaitsForPrecommit(t *testing.T) {
 		if voter.advanceClock(min(arrivalDelay, timeouts.ExpectedPrecommit)); arrivalDelay < time.Hour {
 			voter.handle(Votes{Group: voter.chain.SignGroup(voter.validators, voter.lastCommit.Message, lateIndex)})
 		}
-		voter.advanceClock(2*timeouts.Hedge - 1)
+		voter.advanceClock(4*timeouts.Hedge - 1)
 		voter.requireNoRequest()
 		voter.advanceClock(timeouts.Hedge)
 		voter.takeRequest(0, chain.StepPrevote, nilBlock)
@@ -235,7 +240,7 @@ func (n *testNode) commitWithLateSigner(delay time.Duration) (isRecorded bool) {
 	commit := n.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 3)
 	n.handle(Votes{Group: commit})
 	n.startNextHeight(commit)
-	wait := max(n.machine.getDueTime(), n.machine.getLatePrecommitDeadline()) - n.now
+	wait := max(n.machine.getDueTime(), n.machine.getLatePrecommitDeadline(true)) - n.now
 	if n.advanceClock(min(delay, wait)); delay > wait {
 		return false
 	}
@@ -246,7 +251,6 @@ func (n *testNode) commitWithLateSigner(delay time.Duration) (isRecorded bool) {
 
 func TestSignerThatIsAlwaysLateDoesNotSetPace(t *testing.T) {
 	node := newTestNode(t, noValidator)
-	node.machine.config.SeesAllPrecommits = true
 	for range regularCommitCount {
 		node.commitWithLateSigner(0)
 	}
@@ -266,7 +270,6 @@ func TestSignerThatIsLateInFailoverStaysInEveryCommit(t *testing.T) {
 		"behind schedule": {3 * time.Second, slowCommitCount},
 	} {
 		node := newTestNode(t, noValidator)
-		node.machine.config.SeesAllPrecommits = true
 		for range regularCommitCount {
 			node.commitWithLateSigner(0)
 		}
@@ -279,7 +282,6 @@ func TestSignerThatIsLateInFailoverStaysInEveryCommit(t *testing.T) {
 
 func TestProposersThatFailTogetherCostOneTimeout(t *testing.T) {
 	node := newTestNodeWithConfig(t, 6, RolePrimary, 1, 1, 1, 1, 1, 1, 1)
-	node.machine.config.SeesAllPrecommits = true
 	node.commitHeight(0, 1, 2, 3, 4, 5, 6)
 	survivors := []int{0, 1, 4, 5, 6}
 	node.commitHeight(survivors...)

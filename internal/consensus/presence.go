@@ -7,10 +7,6 @@ import (
 )
 
 const (
-	// A regular signer is in each of the last regularCommitCount recorded commits.
-	regularCommitCount = 8
-	// A slow signer was late for slowCommitCount of them.
-	slowCommitCount = 3
 	// A height that has lasted haltDuration longer than a block interval has ended a halt.
 	haltDuration = 5 * time.Second
 	// A node may lack the votes of a healthy proposer, so from maxNonVoterRounds on, every proposer gets its timeout.
@@ -25,14 +21,15 @@ type presence struct {
 	// recorded lists the signers of the commit in the previous block.
 	recorded    chain.Bitmap
 	hasRecorded bool
-	// history holds recorded and its predecessors, the latest last.
-	history []chain.Bitmap
-	// lateHistory holds decision.late of the same commits.
-	lateHistory []chain.Bitmap
+	// attendance covers that commit and its predecessors. active lists those that are in that commit, precommitted in
+	// time for it, or have voted since. Both are indexed like the validators of the previous height.
+	attendance attendanceTable
+	active     chain.Bitmap
 	// reachable is the network layer's hint, or nil.
-	reachable              chain.Bitmap
-	reachablePower         int64
-	congested, withholders chain.Bitmap
+	reachable      chain.Bitmap
+	reachablePower int64
+	// followsHalt is set if the previous height has ended a halt. Keys that were restarted in it must skip round 0.
+	followsHalt bool
 }
 
 // setReachable ignores a hint without a quorum: this node may be the one that is cut off.
@@ -48,24 +45,18 @@ func (p *presence) setReachable(validators *chain.ValidatorSet, reachable chain.
 // inheritPresence returns the evidence for the height after the current one.
 func (m *Machine) inheritPresence(event StartHeight) presence {
 	finished, from, to := &m.height.presence, m.height.validators, event.Validators
-	inherited := presence{lastVoters: reindexPresent(finished.voters, from, to)}
+	inherited := presence{lastVoters: reindexPresent(finished.voters, from, to), followsHalt: m.isEndingHalt()}
 	if finished.reachable != nil {
 		inherited.setReachable(to, reindexPresent(finished.reachable, from, to))
 	}
 	if event.RecordedCommit != nil && m.previous != nil {
 		inherited.recorded = reindexPresent(event.RecordedCommit.Signers, m.previous.validators, to)
 		inherited.hasRecorded = true
-		// A new validator has signed nothing, so it is no regular signer.
-		newValidators := reindexPresent(nil, from, to)
-		inheritHistory := func(history []chain.Bitmap) (kept []chain.Bitmap) {
-			for _, signers := range history[max(0, len(history)+1-regularCommitCount):] {
-				kept = append(kept, reindexPresent(signers, from, to).Without(newValidators))
-			}
-			return kept
-		}
-		inherited.history = append(inheritHistory(finished.history), inherited.recorded)
-		late := reindexPresent(m.previous.late, m.previous.validators, to)
-		inherited.lateHistory = append(inheritHistory(finished.lateHistory), late)
+		inherited.active = reindexPresent(m.previous.listPunctualValidators(), m.previous.validators, from)
+		inherited.active.Merge(reindexPresent(event.RecordedCommit.Signers, m.previous.validators, from))
+		inherited.active.Merge(finished.voters)
+		inherited.attendance = finished.attendance.addCommit(m.previous, event.RecordedCommit.Signers).
+			reindex(m.previous.validators, from)
 	}
 	return inherited
 }
@@ -89,24 +80,6 @@ func (m *Machine) listFinishedValidators() chain.Bitmap {
 	return reindexPresent(m.previous.finished.members, m.previous.validators, m.height.validators)
 }
 
-func (p *presence) listRegularSigners() chain.Bitmap {
-	regular := p.recorded.Without(p.congested)
-	for _, signers := range p.history {
-		regular = regular.Without(regular.Without(signers))
-	}
-	return regular
-}
-
-func (p *presence) isSlowSigner(index int) bool {
-	lateCount := 0
-	for _, late := range p.lateHistory {
-		if late.Has(index) {
-			lateCount++
-		}
-	}
-	return lateCount >= slowCommitCount
-}
-
 // outlook is what the evidence of presence says about the current round. It costs time linear in the validators, and is
 // the same for all keys but the proposer.
 type outlook struct {
@@ -121,12 +94,17 @@ func (m *Machine) assessRound(isProposer bool) outlook {
 	return outlook{isProposer: isProposer, isProposerAbsent: isAbsent, isHopeless: m.isRoundHopeless(isAbsent)}
 }
 
+func (m *Machine) isEndingHalt() bool {
+	return m.now-m.height.startedAt >= m.height.schedule.interval+haltDuration
+}
+
 // isRoundHopeless reports whether, at the end of a halt, the reachable validators cannot commit in this round. A skip
 // then ends it in one step and without timeouts. On a live chain a wrong guess would cost the key a block, so there
-// the node prevotes nil instead.
+// the node prevotes nil instead. A bare quorum also skips at the height after a halt.
 func (m *Machine) isRoundHopeless(isProposerAbsent bool) bool {
 	height, votes := &m.height, m.round.votes
-	if height.presence.reachable == nil || m.now-height.startedAt < height.schedule.interval+haltDuration {
+	maySkip := m.isEndingHalt() || height.presence.followsHalt && m.hasBareQuorum()
+	if height.presence.reachable == nil || !maySkip {
 		return false
 	}
 	proposer := height.validators.ProposerAt(m.round.number)
@@ -176,7 +154,7 @@ func (m *Machine) hasProposerStoppedVoting(proposer int) bool {
 // hasProposerMissedLastCommit reports whether a proposer has sent neither its precommit of the previous height nor any
 // vote since, although a round has timed out. Validators that fail together may have consecutive turns.
 func (m *Machine) hasProposerMissedLastCommit(proposer int) bool {
-	return m.config.SeesAllPrecommits && m.previous != nil && m.height.timedOutRoundCount > 0 &&
+	return m.previous != nil && m.height.timedOutRoundCount > 0 &&
 		m.round.number < maxNonVoterRounds && !m.height.presence.voters.Has(proposer) &&
 		!m.listFinishedValidators().Has(proposer)
 }

@@ -65,3 +65,19 @@ func TestProposeTimeoutOfBareQuorumFollowsClosingDelay(t *testing.T) {
 		node.takeRequest(1, chain.StepPrevote, nilBlock)
 	}
 }
+
+// A key that was restarted in a halt skips round 0 of the next height, which a bare quorum then cannot commit.
+func TestBareQuorumSkipsHopelessRoundOnlyAtHeightAfterHalt(t *testing.T) {
+	for _, heightDuration := range []time.Duration{time.Second, 2 * haltDuration} {
+		node := newBareQuorumNode(t)
+		node.advanceClock(heightDuration)
+		node.commitHeight(0, 1, 2, 3, 4, 5, 6)
+		node.effects = nil
+		node.receiveVotes(0, chain.StepSkip, nilBlock, 0)
+		if heightDuration < haltDuration {
+			node.requireNoRequest()
+		} else {
+			node.takeRequest(0, chain.StepSkip, nilBlock)
+		}
+	}
+}

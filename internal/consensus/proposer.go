@@ -20,7 +20,7 @@ func (m *Machine) propose(key *ownKey) {
 	if round.proposer.hasStarted || round.proposal != nil || !round.votes.canReachPolka() {
 		return
 	}
-	readyAt := max(m.getDueTime(), m.getLatePrecommitDeadline()) + m.getHedge(key)
+	readyAt := max(m.getDueTime(), m.getLatePrecommitDeadline(true)) + m.getHedge(key)
 	if !m.hasReached(readyAt) {
 		return
 	}

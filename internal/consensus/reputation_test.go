@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,34 +64,43 @@ func TestSkipRoundOfUnreachableProposerOnlyAfterHalt(t *testing.T) {
 	}
 }
 
-func TestStandbyProposesAtOnceWhilePrimaryIsCongested(t *testing.T) {
-	node := newTestNodeWithConfig(t, 0, RoleStandby, 1, 1, 1, 1)
-	requireNoEffect[BuildBlock](node)
-	node.handle(RoleOverride{Role: RolePrimary, IsSet: true})
-	takeEffect[BuildBlock](node)
+func TestWaitBrieflyForAProposalOnAFastChain(t *testing.T) {
+	node := newTestNode(t, nonProposer)
+	for range 20 {
+		node.commitWhenDue()
+	}
+	node.advanceClock(node.machine.height.schedule.dueAt - node.now)
+	require.Equal(t, 4*timeouts.Hedge, node.measureWithheldTurn())
 }
 
-func TestVotePastCongestedProposer(t *testing.T) {
+func TestTurnThatHasTimedOutIsNotAwaitedAtNextHeight(t *testing.T) {
 	node := newTestNode(t, nonProposer)
-	node.handle(Congestion{Height: 1, Validators: chain.Bitmap{0b0001}})
+	for round := range int32(2) {
+		node.advanceClock(2 * timeouts.Propose)
+		node.takeRequest(round, chain.StepPrevote, nilBlock)
+		node.receiveVotes(round, chain.StepPrevote, nilBlock, 0, 1, 2)
+		node.failRound(round)
+		node.effects = nil
+	}
+	failed := node.machine.getProposerAddress(1)
+	node.commitHeight(0, 1, 2, 3)
+	require.Equal(t, failed, node.machine.getProposerAddress(0))
 	node.takeRequest(0, chain.StepPrevote, nilBlock)
 }
 
-func TestWaitForAProposalByWhatIsKnownOfItsProposer(t *testing.T) {
-	const heightCount = 20
-	var withholders chain.Bitmap
-	withholders.Set(0)
-	for expected, event := range map[time.Duration]Event{
-		0:                          Congestion{Height: heightCount + 1, Withholders: withholders},
-		2 * timeouts.Hedge:         Timer{},
-		timeouts.ExpectedPrecommit: BodyAnnounced{Height: heightCount + 1},
-	} {
-		node := newTestNode(t, nonProposer)
-		for range heightCount {
-			node.commitWhenDue()
-		}
-		node.advanceClock(node.machine.height.schedule.dueAt - node.now)
-		node.handle(event)
-		require.Equal(t, expected, node.measureWithheldTurn())
+func TestWithheldProposalsLengthenTimeoutsOnlyInLaterRounds(t *testing.T) {
+	const own = 9
+	node := newTestNodeWithConfig(t, own, RolePrimary, slices.Repeat([]int64{1}, own+1)...)
+	for round := range int32(maxWithheldRounds + freeSilentRounds + 1) {
+		require.Zero(t, node.machine.height.timeoutSteps, "round %d", round)
+		require.Equal(t, max(0, int(round)-maxWithheldRounds), node.machine.height.timedOutRoundCount)
+		proposer := node.validators.ProposerAt(round)
+		others := slices.Delete([]int{0, 1, 2, 3, 4, 5, 6, 7, 8, own}, proposer, proposer+1)
+		node.receiveVotes(round, chain.StepPrevote, blockX, proposer)
+		node.advanceClock(2 * timeouts.Propose)
+		node.receiveVotes(round, chain.StepPrevote, nilBlock, others...)
+		node.receiveVotes(round, chain.StepPrecommit, nilBlock, others...)
+		require.Equal(t, round+1, node.machine.round.number)
 	}
+	require.Equal(t, 1, node.machine.height.timeoutSteps)
 }

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"time"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
@@ -17,10 +15,6 @@ type Status struct {
 	ValidBlock, Proposal chain.BlockID
 	// Prevotes and Precommits list the validators whose votes in Round have been counted.
 	Prevotes, Precommits chain.Bitmap
-	// DueAt is when the block of Round is due, and NextDueAt when the next is if Proposal is decided.
-	DueAt, NextDueAt time.Duration
-	// YieldsProposal is set while the other node of every key goes first.
-	YieldsProposal bool
 }
 
 // KeyStatus is the part of the machine's state that belongs to one key.
@@ -35,20 +29,16 @@ type KeyStatus struct {
 func (m *Machine) Status() Status {
 	status := Status{
 		Height: m.height.number, Round: m.round.number, Step: chain.StepProposal, Decided: m.height.decision != nil,
-		ValidRound: noRound, DueAt: m.getDueTime(), YieldsProposal: len(m.keys) > 0,
+		ValidRound: noRound,
 	}
 	for _, key := range m.keys {
 		status.Step = max(status.Step, key.round.step)
-		status.YieldsProposal = status.YieldsProposal && m.getHedge(key) > 0
 	}
 	if polka := m.height.validPolka; polka != nil {
 		status.ValidRound, status.ValidBlock = polka.Round, polka.Block
 	}
 	if m.round.proposal != nil {
 		status.Proposal = m.round.proposal.Block
-		next := schedule{interval: m.height.schedule.interval}
-		next.follow(m.height.schedule, m.round.proposedAt)
-		status.NextDueAt = next.dueAt
 	}
 	if votes := m.round.votes; votes != nil {
 		status.Prevotes, status.Precommits = votes.prevotes.voters.Clone(), votes.precommits.voters.Clone()

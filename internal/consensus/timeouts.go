@@ -93,8 +93,9 @@ func (m *Machine) scaleTimeout(base time.Duration) time.Duration {
 }
 
 // usesShortTimeouts is false while under 3/4 of the power is reachable, since a few early nil votes then fail a round.
+// It is also false after a SlowBuild, which reaches every node, whereas only the first third to time out gains a step.
 func (m *Machine) usesShortTimeouts() bool {
-	return m.height.timeoutSteps < shortTimeoutSteps && !m.hasBareQuorum()
+	return m.height.timeoutSteps < shortTimeoutSteps && m.height.lateness.extension == 0 && !m.hasBareQuorum()
 }
 
 // hasBareQuorum reports whether over 2/3 and under 3/4 of the power is reachable.
@@ -135,25 +136,19 @@ func (m *Machine) getSilenceTimeout() time.Duration {
 	// A second silent proposer in a row suggests that proposers are slow, as under a backlog of transactions.
 	learned += time.Duration(max(0, m.height.silentRoundCount-1)) * timeouts.Propose / 2
 	learned = min(learned, max(timeouts.Propose, m.proposalTime*5/4)) + m.overloadDelay
-	switch {
-	case !m.usesShortTimeouts():
+	if !m.usesShortTimeouts() {
 		return max(learned, m.getProposeTimeout())
-	case m.round.hasBody: // The proposer is probably waiting for a late precommit.
-		return max(learned, m.getProposeTimeout(), timeouts.ExpectedPrecommit)
 	}
 	return learned
 }
 
-// recordRoundTime ignores the delay of a proposal that followed its body, since it has a timeout of its own.
 func (m *Machine) recordRoundTime() {
 	if !m.round.proposedAt.isSet {
 		return
 	}
 	limit, proposedAt := 2*m.config.Timeouts.Propose, m.round.proposedAt.at
 	updateAverage(&m.roundTime, min(m.now-proposedAt, limit))
-	if !m.round.hasBody {
-		updateAverage(&m.proposalTime, min(m.round.proposalDelay, m.getSilenceTimeout(), limit))
-	}
+	updateAverage(&m.proposalTime, min(m.round.proposalDelay, m.getSilenceTimeout(), limit))
 }
 
 // updateAverage follows an increase faster than a decrease.
@@ -167,11 +162,7 @@ func updateAverage(average *time.Duration, sample time.Duration) {
 
 // getHedge returns the delay that lets the primary's proposal or vote reach the signer first.
 func (m *Machine) getHedge(key *ownKey) time.Duration {
-	role := m.config.Role
-	if m.roleOverride.IsSet {
-		role = m.roleOverride.Role
-	}
-	if role != RoleStandby || key.isPrimarySilent {
+	if m.config.Role != RoleStandby || key.isPrimarySilent {
 		return 0
 	}
 	return m.config.Timeouts.Hedge + m.overloadDelay/2

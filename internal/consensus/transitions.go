@@ -59,7 +59,7 @@ func (m *Machine) recordDecision(commit *chain.VoteGroup) {
 	height := &m.height
 	height.decision = m.newDecision(commit, height.validators)
 	height.decision.acceptsLatePrecommits, height.decision.lastCommit = true, m.getLastCommit()
-	if proposedAt := m.round.proposedAt; proposedAt.isSet && m.config.SeesAllPrecommits {
+	if proposedAt := m.round.proposedAt; proposedAt.isSet {
 		height.decision.lateAt = max(proposedAt.at+height.schedule.interval, m.now+m.config.Timeouts.LatePrecommit)
 	}
 	height.decision.finished.add(height.validators, m.getRoundVotes(commit.Round).precommitOrSkip.members)
@@ -116,17 +116,17 @@ func (m *Machine) advanceRound() {
 		m.height.refusedRoundCount++
 	}
 	if m.round.hasExpiredTimeout && m.round.votes.hasNilPolka() {
-		m.reputation.recordFailure(m.getProposerAddress(m.round.number))
+		m.reputation.recordFailure(m.getProposerAddress(m.round.number), m.getTurn())
 	}
-	if m.round.hasExpiredTimeout {
+	if m.round.hasExpiredTimeout && !m.isProposalWithheld() {
 		m.height.timedOutRoundCount++
-	}
-	isSilent := m.round.hasExpiredTimeout && m.round.proposal == nil
-	if isSilent {
-		m.height.silentRoundCount++
-	}
-	if m.round.hasExpiredTimeout && (!isSilent || m.height.silentRoundCount > freeSilentRounds) {
-		m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)
+		isSilent := m.round.proposal == nil
+		if isSilent {
+			m.height.silentRoundCount++
+		}
+		if !isSilent || m.height.silentRoundCount > freeSilentRounds {
+			m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)
+		}
 	}
 	m.recordClosingDelay()
 	m.enterRound(m.round.number+1, m.round.votes.buildCertificate(chain.StepPrecommit), nil)

@@ -46,10 +46,10 @@ func TestApplyParameterUpdateAndKeepItAcrossRestart(t *testing.T) {
 
 func TestStopOnUnsupportedParameterUpdate(t *testing.T) {
 	for expectedError, update := range map[string]cmtproto.ConsensusParams{
-		"vote extensions are not supported": {Abci: &cmtproto.ABCIParams{VoteExtensionsEnableHeight: 100}},
-		"block.max_bytes is 1000":           {Block: &cmtproto.BlockParams{MaxBytes: 1000}},
-		"only ed25519":                      {Validator: &cmtproto.ValidatorParams{PubKeyTypes: []string{"secp256k1"}}},
-		"MaxAgeNumBlocks must be greater":   {Evidence: &cmtproto.EvidenceParams{}},
+		"a past or current height":        {Abci: &cmtproto.ABCIParams{VoteExtensionsEnableHeight: 1}},
+		"block.max_bytes is 1000":         {Block: &cmtproto.BlockParams{MaxBytes: 1000}},
+		"only ed25519":                    {Validator: &cmtproto.ValidatorParams{PubKeyTypes: []string{"secp256k1"}}},
+		"MaxAgeNumBlocks must be greater": {Evidence: &cmtproto.EvidenceParams{}},
 	} {
 		node := executiontest.NewNetwork(t, 0, 10).StartNode(t, newUpdatingOptions(update))
 		err := node.ApplyBlock(t.Context(), node.DecideBlock(t, node.ProposeBlock(t)))

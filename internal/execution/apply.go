@@ -3,6 +3,7 @@ package execution
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -73,6 +74,9 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 	// Cancellation between FinalizeBlock and Commit would leave the application in mid-block.
 	if err := e.commitBlock(context.WithoutCancel(ctx), state, decision, hashes); err != nil {
 		e.failure = fmt.Errorf("apply block %d: %w", block.Header.Height, err)
+		if errors.Is(err, ErrBlockRefused) && e.config.OnRefusedBlock != nil {
+			e.config.OnRefusedBlock(decision, err)
+		}
 		return e.failure
 	}
 	return nil
@@ -89,6 +93,9 @@ func hasDiverged(state *chain.State, block *chain.Block, id chain.BlockID) bool 
 // commitBlock makes the block durable before the application's state is, so that the application is
 // never ahead of the store and a restart can always replay.
 func (e *Executor) commitBlock(ctx context.Context, state *chain.State, decision Decision, hashes []chain.Hash) error {
+	if err := e.collectExtensions(ctx, state, decision); err != nil {
+		return err
+	}
 	response, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
 	if err != nil {
 		return err

@@ -39,7 +39,9 @@ type BuildRequest struct {
 	Now      time.Time
 	Proposer chain.Address
 	// LastCommit holds verified precommits of Height-1.
-	LastCommit   *chain.VoteGroup
+	LastCommit *chain.VoteGroup
+	// Extensions, if set, are the vote extensions of LastCommit's round that PrepareProposal gets.
+	Extensions   *chain.ExtensionGroup
 	Transactions [][]byte
 	// TransactionHashes holds the hashes of any prefix of Transactions. Further ones are ignored.
 	TransactionHashes []chain.Hash
@@ -75,7 +77,8 @@ func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain
 	offered = takeFitting(offered, new(maxBytes), func(transaction []byte) int { return len(transaction) })
 	response, err := e.config.Application.PrepareProposal(ctx, &abci.RequestPrepareProposal{
 		MaxTxBytes: int64(maxBytes), Txs: slices.Clone(offered), Height: request.Height, Time: blockTime,
-		LocalLastCommit: newExtendedCommitInfo(state, block.LastCommit), Misbehavior: newMisbehavior(block),
+		LocalLastCommit:    newExtendedCommitInfo(state, block.LastCommit, request.Extensions),
+		Misbehavior:        newMisbehavior(block),
 		NextValidatorsHash: nextValidatorsHash[:], ProposerAddress: request.Proposer[:],
 	})
 	if err != nil {

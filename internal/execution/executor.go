@@ -31,9 +31,12 @@ type Config struct {
 	// ReadGenesis returns the genesis whose hash is GenesisHash. Only InitChain needs it, and it can be large.
 	GenesisHash chain.Hash
 	ReadGenesis func() (*chain.Genesis, error)
-	Store       *store.Store
-	Application abci.Application
-	Logger      *slog.Logger
+	// GenesisHeight is one below that of the first block. With HasPredecessor, the application already has its state.
+	GenesisHeight  int64
+	HasPredecessor bool
+	Store          *store.Store
+	Application    abci.Application
+	Logger         *slog.Logger
 	// RetainBlocks is the number of recent blocks to keep; zero keeps all. Blocks at or above the
 	// application's RetainHeight are always kept, since a restart replays them.
 	RetainBlocks int64
@@ -42,6 +45,11 @@ type Config struct {
 	// OnCommit, if set, is called once per applied block, in order, while the executor is locked.
 	// It may call only State, LastCommit and the Submit methods. Open does not call it.
 	OnCommit func(*Committed)
+	// CollectExtensions, if set, is called before FinalizeBlock of a block with vote extensions, unless the next block is
+	// at hand. The executor is locked.
+	CollectExtensions func(context.Context, VoteExtender, *chain.VoteGroup) error
+	// OnRefusedBlock, if set, is called after ErrBlockRefused, while the executor is locked. ApplyBlock waits for it.
+	OnRefusedBlock func(Decision, error)
 	// LockMempool, if set, suspends CheckTx from before the application's Commit until OnCommit has returned.
 	LockMempool func() (unlock func())
 	// FindVerified, if set, marks the transactions that the application has already verified for the pool. It may
@@ -85,8 +93,9 @@ type Executor struct {
 	// mutex serializes the application's consensus connection and every change of the state.
 	mutex sync.Mutex
 	// failure is set once the application and the store may disagree.
-	failure    error
-	powerRange powerRange
+	failure      error
+	powerRange   powerRange
+	ownExtension ownExtension
 }
 
 // Open initializes a new chain, or replays the blocks that the application has not made durable. What it cannot
@@ -122,6 +131,11 @@ func Open(ctx context.Context, config Config) (*Executor, error) {
 
 // State returns the state after the last committed block. It does not wait for execution.
 func (e *Executor) State() *chain.State { return e.config.Store.Head().State }
+
+// GetGenesisHeight returns the height of the state before the first block.
+func (e *Executor) GetGenesisHeight() int64 { return e.config.GenesisHeight }
+
+func (e *Executor) hasBlocks() bool { return e.config.Store.Height() > e.config.GenesisHeight }
 
 // LastCommit returns the commit of the last block, or nil at genesis.
 func (e *Executor) LastCommit() *chain.VoteGroup { return e.config.Store.Head().Commit }

@@ -57,7 +57,11 @@ func (e *Executor) alignApplication(ctx context.Context, height int64, appHash [
 	if height < 0 {
 		return fmt.Errorf("application reports last_block_height %d, expected at least 0", height)
 	}
-	if head == nil && (height > 0 || !mayInitialize) {
+	needsInitChain := height == 0 && !e.config.HasPredecessor
+	if needsInitChain {
+		height = e.config.GenesisHeight
+	}
+	if head == nil && (!needsInitChain || !mayInitialize) {
 		// Until InitChain or a peer supplies a state, the genesis file's validators are the root of trust.
 		_, state, err := e.readGenesis()
 		if err != nil {
@@ -83,7 +87,7 @@ func (e *Executor) alignApplication(ctx context.Context, height int64, appHash [
 	}
 	// ABCI repeats InitChain until the first commit. Only the built-in application has a checkpoint of height 0.
 	hasGenesisCheckpoint := e.hasCheckpointBarrier && len(appHash) > 0 && head != nil && len(head.AppHash) > 0
-	if height == 0 && !hasGenesisCheckpoint {
+	if needsInitChain && !hasGenesisCheckpoint {
 		err := e.checkInitChainDeferral(mayInitialize)
 		if err != nil {
 			return err
@@ -99,7 +103,7 @@ func (e *Executor) alignApplication(ctx context.Context, height int64, appHash [
 // unable to replace a state.
 func (e *Executor) checkInitChainDeferral(mayInitialize bool) error {
 	blockStore := e.config.Store
-	if !mayInitialize && blockStore.Height() == 0 {
+	if !mayInitialize && !e.hasBlocks() {
 		return ErrUninitialized
 	}
 	if e.hasCheckpointBarrier {
@@ -148,7 +152,7 @@ func (e *Executor) initializeChain(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	e.setApplicationRules(state.Rules)
-	if err := RunInitChain(ctx, e.config.Application, genesis, state); err != nil || e.config.Store.Height() > 0 {
+	if err := RunInitChain(ctx, e.config.Application, genesis, state); err != nil || e.hasBlocks() {
 		return state.AppHash, err
 	}
 	stored := e.State()
@@ -174,7 +178,7 @@ func RunInitChain(ctx context.Context, application abci.Application, genesis *ch
 	wireParams := state.Params.ToComet().ToProto()
 	requested := cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet())[:len(genesis.Validators)]
 	response, err := application.InitChain(ctx, &abci.RequestInitChain{
-		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,
+		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: state.Height + 1, ConsensusParams: &wireParams,
 		Validators: requested, AppStateBytes: genesis.AppState,
 	})
 	if err != nil {
@@ -185,7 +189,7 @@ func RunInitChain(ctx context.Context, application abci.Application, genesis *ch
 	}
 	state.AppHash = response.AppHash
 	if state.Rules >= chain.RulesV2 {
-		state.Params, err = state.Params.ApplyUpdate(response.ConsensusParams)
+		state.Params, err = state.Params.ApplyUpdate(response.ConsensusParams, state.Rules, state.Height)
 	}
 	if err != nil || len(response.Validators) == 0 {
 		return err

@@ -87,7 +87,7 @@ func describeHeaderMismatch(actual, expected *cmttypes.Header) error {
 
 // checkLastCommit checks everything about the commit of state.Height but its signatures.
 func checkLastCommit(state *chain.State, commit *chain.VoteGroup) error {
-	if (commit == nil) != (state.Height == 0) {
+	if (commit == nil) != state.IsGenesis() {
 		return fmt.Errorf("block %d must have a last commit exactly if it is not the first", state.Height+1)
 	}
 	if commit == nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
 )
 
@@ -42,8 +41,8 @@ func TestEveryFormerValidatorSetAcceptsNextLink(t *testing.T) {
 		}
 		link, err := node.Store.LoadLinkAfter(root.Height)
 		require.NoError(t, err)
-		require.True(t, root.Validators.HasQuorum(execution.SumTrustedPower(root.Validators, link.Validators, link.Commit)))
-		trustedPower := execution.SumTrustedPower(link.NextValidators, node.State().LastValidators, node.LastCommit())
+		require.True(t, root.Validators.HasQuorum(chain.SumTrustedPower(root.Validators, link.Validators, link.Commit)))
+		trustedPower := chain.SumTrustedPower(link.NextValidators, node.State().LastValidators, node.LastCommit())
 		require.True(t, link.NextValidators.HasQuorum(trustedPower))
 		_, err = node.Store.LoadLinkAfter(link.Header.Height)
 		require.Error(t, err, "one link suffices")

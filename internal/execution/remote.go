@@ -2,9 +2,11 @@ package execution
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"time"
 
 	abciclient "github.com/cometbft/cometbft/abci/client"
@@ -15,6 +17,7 @@ const (
 	// applicationDialTimeout lets the node start before its application does.
 	applicationDialTimeout  = 60 * time.Second
 	applicationDialInterval = 200 * time.Millisecond
+	echoTimeout             = 5 * time.Second
 )
 
 // RemoteApplication is an application in another process, reached through the ABCI socket protocol
@@ -23,7 +26,14 @@ type RemoteApplication struct {
 	consensus, mempool, query, snapshot remoteConnection
 	// waitUntilReady, if set, precedes each CheckTx.
 	waitUntilReady func() error
+	// finalizeMutex is held during FinalizeBlock, and guards hasRefusedBlock.
+	finalizeMutex   sync.Mutex
+	hasRefusedBlock bool
 }
+
+// ErrBlockRefused means that an external application has answered FinalizeBlock with an error, and is still running. A
+// Cosmos SDK application does so at an upgrade height. The node must start again once that process has ended.
+var ErrBlockRefused = errors.New("the application has refused to execute a block")
 
 var _ abci.Application = (*RemoteApplication)(nil)
 
@@ -70,8 +80,32 @@ func (a *RemoteApplication) listConnections() []*remoteConnection {
 	return []*remoteConnection{&a.consensus, &a.mempool, &a.query, &a.snapshot}
 }
 
-// WatchConnections returns an error once any connection has ended, or nil when ctx ends.
+// WatchConnections returns an error once any connection has ended, or nil when ctx ends. A refused block ends the
+// consensus connection, and the error, ErrBlockRefused, then waits for the end of the query connection.
 func (a *RemoteApplication) WatchConnections(ctx context.Context) error {
+	err := a.waitForConnectionEnd(ctx)
+	if err == nil {
+		return nil
+	}
+	if !a.consensus.IsRunning() && a.waitForRefusal() {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.query.Quit():
+			return ErrBlockRefused
+		}
+	}
+	return err
+}
+
+// waitForRefusal waits for the result of a running FinalizeBlock, and reports whether any has been refused.
+func (a *RemoteApplication) waitForRefusal() bool {
+	a.finalizeMutex.Lock()
+	defer a.finalizeMutex.Unlock()
+	return a.hasRefusedBlock
+}
+
+func (a *RemoteApplication) waitForConnectionEnd(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		return nil
@@ -181,7 +215,21 @@ func (a *RemoteApplication) ProcessProposal(
 func (a *RemoteApplication) FinalizeBlock(
 	ctx context.Context, request *abci.RequestFinalizeBlock,
 ) (*abci.ResponseFinalizeBlock, error) {
-	return callRemote(ctx, a.consensus, abciclient.Client.FinalizeBlock, request)
+	a.finalizeMutex.Lock()
+	defer a.finalizeMutex.Unlock()
+	wasConnected := a.consensus.IsRunning()
+	response, err := callRemote(ctx, a.consensus, abciclient.Client.FinalizeBlock, request)
+	if err == nil || !wasConnected {
+		return response, err
+	}
+	// The client reports an exception like a broken connection. Only a process that still runs answers an Echo.
+	ctx, cancel := context.WithTimeout(ctx, echoTimeout)
+	defer cancel()
+	if _, echoErr := callRemote(ctx, a.query, abciclient.Client.Echo, ""); echoErr != nil {
+		return nil, err
+	}
+	a.hasRefusedBlock = true
+	return nil, fmt.Errorf("%w: %w", ErrBlockRefused, err)
 }
 
 // ExtendVote uses the consensus connection.

@@ -36,13 +36,22 @@ func newCommitInfo(state *chain.State, commit *chain.VoteGroup) abci.CommitInfo 
 	return abci.CommitInfo{Round: commit.Round, Votes: votes}
 }
 
-func newExtendedCommitInfo(state *chain.State, commit *chain.VoteGroup) abci.ExtendedCommitInfo {
+// newExtendedCommitInfo counts exactly the validators in extensions as present, unless that is nil.
+func newExtendedCommitInfo(
+	state *chain.State, commit *chain.VoteGroup, extensions *chain.ExtensionGroup,
+) abci.ExtendedCommitInfo {
 	info := newCommitInfo(state, commit)
 	extended := abci.ExtendedCommitInfo{Round: info.Round}
-	for _, vote := range info.Votes {
-		extended.Votes = append(extended.Votes, abci.ExtendedVoteInfo{
-			Validator: vote.Validator, BlockIdFlag: vote.BlockIdFlag,
-		})
+	for index, vote := range info.Votes {
+		entry := abci.ExtendedVoteInfo{Validator: vote.Validator, BlockIdFlag: vote.BlockIdFlag}
+		if extensions != nil {
+			entry.BlockIdFlag = cmtproto.BlockIDFlagAbsent
+			if extension, found := extensions.Extensions[index]; found {
+				entry.BlockIdFlag = cmtproto.BlockIDFlagCommit
+				entry.VoteExtension, entry.ExtensionSignature = extension.Data, extension.Signature[:]
+			}
+		}
+		extended.Votes = append(extended.Votes, entry)
 	}
 	return extended
 }

@@ -32,14 +32,6 @@ func (e *Executor) pruneBlocks(height, applicationRetainHeight int64) error {
 	return e.config.Store.Prune(retainHeight)
 }
 
-// SumTrustedPower returns the power that the signers of commit, who are members of signers, hold in trusted.
-func SumTrustedPower(trusted, signers *chain.ValidatorSet, commit *chain.VoteGroup) (power int64) {
-	for index := range commit.Signers.All() {
-		power += trusted.GetPower(signers.At(index).Address)
-	}
-	return power
-}
-
 // computePowerDrift returns the share of the total power that has moved between the two sets.
 func computePowerDrift(before, after *chain.ValidatorSet) (drift float64) {
 	for index := range before.Len() {

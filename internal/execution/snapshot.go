@@ -56,7 +56,7 @@ func (e *Executor) RestoreSnapshot(ctx context.Context, snapshot Snapshot) error
 		return e.failure
 	case e.isReady() && isStored:
 		return fmt.Errorf("%w: snapshot has height %d", ErrStaleHeight, height)
-	case e.isReady() && !e.hasCheckpointBarrier && e.config.Store.Height() == 0:
+	case e.isReady() && !e.hasCheckpointBarrier && !e.config.HasPredecessor && !e.hasBlocks():
 		return errors.New("peers have pruned block 1, and ABCI allows no snapshot after InitChain; " +
 			"restart the application and the node while those peers are reachable")
 	}

@@ -1,12 +1,6 @@
 package lane
 
-import (
-	"cmp"
-	"slices"
-	"time"
-
-	"github.com/haltsafe/haltsafe/internal/mesh"
-)
+import "time"
 
 const (
 	// maxSavedBlockCount bounds what the lanes seal in a halt.
@@ -14,26 +8,57 @@ const (
 	// maxSavedTime bounds a burst after an idle period.
 	maxSavedTime = 300 * time.Millisecond
 	// targetLoad is the utilization that two thirds of the power should not exceed.
+	// The rate limit rises only below it, and falls only above maxLoad, so that a burst of reconnections costs no client.
 	targetLoad = 0.85
-	// A lag of targetLag counts as targetLoad.
-	targetLag = 400 * time.Millisecond
+	maxLoad    = 0.93
+	// The rate limit falls to no less than maxDecrease of the peak rate, and then not again for drainTime.
+	maxDecrease = 0.85
+	drainTime   = time.Second
+	// peakDecay of the peak rate remains after a tick.
+	peakDecay = 0.9
+	// It rises by minIncrease in a tick. That grows by increaseGrowth with each tick whose lag is below calmLag of the
+	// target, since a queue shows only after seconds.
+	minIncrease    = 0.03
+	increaseGrowth = 1.5
+	calmLag        = 0.5
+	// lagSmoothingTicks is the time constant of capacity.meanLag.
+	lagSmoothingTicks = 8
+	// intervalSmoothingCount is that of capacity.meanInterval, in commits.
+	intervalSmoothingCount = 3
 	// The rate limit exceeds initialRateLimit, which one small core carries, only up to twice the observed rate.
 	initialRateLimit = 2560 << 10
 	// maxIdleRate is about 800 transfers per second.
 	maxIdleRate = 192 << 10
 	// minRateLimit, in bytes per second, keeps the lanes working if the load has another cause.
 	minRateLimit = 256 << 10
+	// outlierFactor exceeds what the lanes still deliver after a decrease.
+	outlierFactor = 1.25
+	// maxConcentration is also the multiple of the rate limit that a burst can reach until the next tick.
+	maxConcentration = 2
 )
 
 // capacity limits what a node seals. Its rates and credits count the bytes of all lanes together, so an owner pays
-// for each of its bytes once per lane. Credits can be negative, so that no entry is too large for a lane.
+// for each of its bytes once per share. Credits can be negative, so that no entry is too large for a lane.
 type capacity struct {
 	commit      Commit
 	committedAt time.Duration
+	// meanInterval is the moving average of the time between commits, in block intervals of at least a second.
+	meanInterval float64
 	// laneCount is the number of open lanes, and at least 1.
 	laneCount int
+	// concentration is the number of shares that each lane may seal, and at least 1.
+	concentration float64
+	// extraSavedTime is what a slowdown adds to maxSavedTime, since it lengthens the seal period too.
+	extraSavedTime time.Duration
 	// rateLimit is the configured rate, or the lower one that the machines sustain.
 	rateLimit float64
+	// increase is the next one of rateLimit, which has last fallen drainTime before drainsUntil.
+	increase    float64
+	drainsUntil time.Duration
+	// isLate is set while the median lane arrives later than the target.
+	isLate bool
+	// meanLag is the moving average of strain.meanLag.
+	meanLag float64
 	// congestedRate bounds rateLimit after the chain has waited for full downlinks, and is otherwise infinite.
 	congestedRate float64
 	// Time fills timeCredit, and committed blocks fill blockCredit.
@@ -42,6 +67,8 @@ type capacity struct {
 	// observedRate is a moving average that rises at once, and observedBytes have arrived since its last update.
 	observedRate  float64
 	observedBytes int
+	// peakRate is the decaying maximum of observedRate. A lag shows a second or more after the rate that has caused it.
+	peakRate float64
 }
 
 func (c *capacity) getConfiguredRate() float64 {
@@ -51,6 +78,11 @@ func (c *capacity) getConfiguredRate() float64 {
 // isNearlyIdle reports whether a packet for each transaction is affordable.
 func (c *capacity) isNearlyIdle() bool { return c.observedRate < maxIdleRate }
 
+func (c *capacity) isNearlyFull() bool { return c.observedRate > targetLoad*c.rateLimit }
+
+// isOutlier reports whether the other owners seal far more than rateLimit, as if only this node's links lose packets.
+func (c *capacity) isOutlier() bool { return c.observedRate > outlierFactor*c.rateLimit }
+
 func (c *capacity) hasCommit() bool { return c.commit.BlockInterval > 0 }
 
 func (c *capacity) isHalted(now time.Duration) bool {
@@ -59,7 +91,9 @@ func (c *capacity) isHalted(now time.Duration) bool {
 
 func (c *capacity) applyCommit(commit Commit, now time.Duration) {
 	isFirst := !c.hasCommit()
+	interval := min(float64(now-c.committedAt)/float64(max(commit.BlockInterval, time.Second)), maxSavedBlockCount)
 	c.commit, c.committedAt = commit, now
+	c.meanInterval += (interval - c.meanInterval) / intervalSmoothingCount
 	if isFirst {
 		c.rateLimit = min(c.getConfiguredRate(), initialRateLimit)
 		c.blockCredit = maxSavedBlockCount * float64(commit.CapacityBytes)
@@ -68,35 +102,59 @@ func (c *capacity) applyCommit(commit Commit, now time.Duration) {
 	c.blockCredit = min(c.blockCredit+blockBytes, maxSavedBlockCount*blockBytes)
 }
 
-// updateRates runs once per tickInterval. Above targetLoad, it sets rateLimit below the rate that caused the load.
-func (c *capacity) updateRates(load float64, lag time.Duration) {
-	load = max(load, min(targetLoad*lag.Seconds()/targetLag.Seconds(), 1))
+// updateRates runs once per tickInterval. It sets rateLimit below the rate that has caused an excessive load or lag.
+func (c *capacity) updateRates(measured strain, now time.Duration) {
 	rate := float64(c.observedBytes) / tickInterval.Seconds()
 	c.observedRate, c.observedBytes = max(rate, (rate+c.observedRate)/2), 0
-	if load > targetLoad {
-		c.rateLimit = min(c.rateLimit, c.observedRate) * targetLoad / load
-	} else {
-		c.rateLimit *= 1 + (targetLoad-load)/2
+	c.peakRate = max(c.observedRate, c.peakRate*peakDecay)
+	c.meanLag += (measured.meanLag - c.meanLag) / lagSmoothingTicks
+	if c.increase = min(c.increase*increaseGrowth, 1); measured.medianLag > calmLag || c.increase == 0 {
+		c.increase = minIncrease
+	}
+	c.isLate = measured.medianLag > 1
+	switch excess := max(measured.load/targetLoad, measured.medianLag); {
+	case measured.load <= maxLoad && !c.isLate:
+		c.rateLimit *= 1 + min(max(targetLoad-measured.load, 0)/2, c.increase*(1-measured.medianLag))
+	case now >= c.drainsUntil && c.observedRate >= minRateLimit/2: // A lower rate is not the cause.
+		c.rateLimit, c.drainsUntil = min(c.rateLimit, c.peakRate)*max(1/excess, maxDecrease), now+drainTime
 	}
 	c.rateLimit = min(max(c.rateLimit, minRateLimit), max(initialRateLimit, 2*c.observedRate), c.getConfiguredRate(),
 		c.congestedRate)
 }
 
+// updateConcentration lets nodes that lack CPU time use fewer lanes, and so fewer batches. The observed rate must still
+// be able to double within the rate limit.
+func (c *capacity) updateConcentration(slowdown float64) {
+	c.concentration = max(min(1+slowdown, maxConcentration, c.rateLimit/(2*c.observedRate+1),
+		float64(c.laneCount)/minActiveCount), 1)
+	extraShare := min(slowdown, 1)
+	if c.meanInterval > slowInterval {
+		extraShare = c.concentration - 1 // Full lanes then seal less than the limit, which relieves the processors.
+	}
+	c.extraSavedTime = time.Duration(extraShare * float64(maxSavedTime))
+}
+
+// countShares returns the number of bytes that an owner pays for each one that it seals.
+func (c *capacity) countShares() float64 { return float64(c.laneCount) / c.concentration }
+
 func (c *capacity) refillCredit(now time.Duration) {
-	c.timeCredit = min(c.timeCredit+c.rateLimit*(now-c.refilledAt).Seconds(), c.rateLimit*maxSavedTime.Seconds())
+	maxCredit := c.rateLimit * (maxSavedTime + c.extraSavedTime).Seconds()
+	c.timeCredit = min(c.timeCredit+c.rateLimit*(now-c.refilledAt).Seconds(), maxCredit)
 	c.refilledAt = now
 }
 
 // getCreditBytes returns what this node's lane may still seal, or its negated debt.
-func (c *capacity) getCreditBytes() int { return int(min(c.timeCredit, c.blockCredit)) / c.laneCount }
+func (c *capacity) getCreditBytes() int {
+	return int(min(c.timeCredit, c.blockCredit) / c.countShares())
+}
 
 func (c *capacity) spendCredit(byteCount int) {
-	c.timeCredit -= float64(byteCount * c.laneCount)
-	c.blockCredit -= float64(byteCount * c.laneCount)
+	c.timeCredit -= float64(byteCount) * c.countShares()
+	c.blockCredit -= float64(byteCount) * c.countShares()
 }
 
 // getLaneRate returns one lane's bytes per second.
-func (c *capacity) getLaneRate() float64 { return c.rateLimit / float64(c.laneCount) }
+func (c *capacity) getLaneRate() float64 { return c.rateLimit / c.countShares() }
 
 func (c *capacity) computeLaneBytes(duration time.Duration) int {
 	return int(c.getLaneRate() * duration.Seconds())
@@ -104,29 +162,6 @@ func (c *capacity) computeLaneBytes(duration time.Duration) int {
 
 func computeTransferTime(byteCount int, rate float64) time.Duration {
 	return time.Duration(float64(byteCount) / rate * float64(time.Second))
-}
-
-// measureQuorumLoad returns the lowest load that more than two thirds of the power do not exceed, among node and its
-// usable peers.
-func measureQuorumLoad(node *mesh.Mesh) float64 {
-	type sample struct {
-		load  float64
-		power int64
-	}
-	samples, totalPower := []sample{{node.Self.Load, node.Self.Power}}, node.Self.Power
-	for _, peer := range node.GetPeers() {
-		if peer.IsUsable() {
-			samples, totalPower = append(samples, sample{peer.Load, peer.Power}), totalPower+peer.Power
-		}
-	}
-	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.load, b.load) })
-	var power int64
-	for _, next := range samples {
-		if power += next.power; isQuorum(power, totalPower) {
-			return next.load
-		}
-	}
-	return 0
 }
 
 func isQuorum(power, totalPower int64) bool { return power > 2*(totalPower-power) }

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -149,17 +150,19 @@ func TestSequentialClientWaitsForNoPeriod(t *testing.T) {
 // TestLagLowersRateLimit has uplinks that carry half of the capacity, and no node reports a load.
 func TestLagLowersRateLimit(t *testing.T) {
 	const offeredRate, uplinkRate = 10_000, 1.2e6
-	c := startChain(t, chainOptions{powers: listEqualPowers(6)})
-	for _, node := range c.nodes {
-		node.UplinkRate, node.Mesh.Self.UplinkRate = uplinkRate, uplinkRate
+	for seed := range uint64(2) {
+		c := startChain(t, chainOptions{seed: seed, powers: listEqualPowers(6)})
+		for _, node := range c.nodes {
+			node.UplinkRate, node.Mesh.Self.UplinkRate = uplinkRate, uplinkRate
+		}
+		c.offerLoad(c.nodes, offeredRate, 10*time.Second)
+		admitted := slices.DeleteFunc(c.offerLoad(c.nodes, offeredRate, 10*time.Second), func(r *record) bool {
+			return r.refusal != nil
+		})
+		const linkRate = uplinkRate / testTransactionBytes
+		requireWithin(t, "admitted rate", len(admitted)/10, linkRate/2, linkRate)
+		c.requireAcceptance(10*time.Second, admitted...)
 	}
-	c.offerLoad(c.nodes, offeredRate, 10*time.Second)
-	admitted := slices.DeleteFunc(c.offerLoad(c.nodes, offeredRate, 10*time.Second), func(r *record) bool {
-		return r.refusal != nil
-	})
-	const linkRate = uplinkRate / testTransactionBytes
-	requireWithin(t, "admitted rate", len(admitted)/10, linkRate/3, linkRate)
-	c.requireAcceptance(10*time.Second, admitted...)
 }
 
 func TestExcessiveCapacityAllowsNoBurst(t *testing.T) {
@@ -171,4 +174,49 @@ func TestExcessiveCapacityAllowsNoBurst(t *testing.T) {
 	c.Run(tickInterval)
 	requireWithin(t, "sealed bytes", c.nodes[0].deliveredBytes, initialRateLimit/2, 3*initialRateLimit/2)
 	c.waitForCommits(5*time.Second, c.records...)
+}
+
+// Clients hold a backlog after an overload, and each node takes all that it admits at once.
+func TestBacklogOfClientsDoesNotFloodLanes(t *testing.T) {
+	const maxRequestCount = 2000
+	c := startChain(t, chainOptions{powers: listEqualPowers(12), capacityBytes: smallCapacityBytes})
+	c.offerLoad(c.nodes, 2*smallCapacityRate, 5*time.Second)
+	var admitted []*record
+	for range 40 {
+		for _, node := range c.nodes {
+			for range maxRequestCount {
+				next := node.submitNew(testTransactionBytes, 1)
+				if next.refusal != nil {
+					break
+				}
+				admitted = append(admitted, next)
+			}
+		}
+		c.Run(250 * time.Millisecond)
+	}
+	requireWithin(t, "admitted rate", len(admitted)/10, smallCapacityRate*7/10, smallCapacityRate*11/10)
+	c.requireAcceptance(hardQueueDelay, admitted...)
+}
+
+func TestLoadOfIdleLanesDoesNotLowerRateLimit(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4)})
+	for _, node := range c.nodes {
+		node.Mesh.Self.Load = 1
+	}
+	c.Run(3 * time.Second)
+	for _, node := range c.nodes {
+		node.Mesh.Self.Load = 0.5
+	}
+	c.requireAcceptance(600*time.Millisecond, c.offerLoad(c.nodes, 5000, 2*time.Second)...)
+}
+
+func TestLagAfterBurstLowersLimitFromBurstRate(t *testing.T) {
+	const burstRate, pauseRate = 1 << 20, 200 << 10
+	limits := capacity{congestedRate: math.Inf(1)}
+	limits.applyCommit(Commit{CapacityBytes: 4 << 20, BlockInterval: time.Second}, 0)
+	for index, rate := range []int{burstRate, pauseRate, pauseRate} {
+		limits.observedBytes = rate / int(time.Second/tickInterval)
+		limits.updateRates(strain{medianLag: 0.6 * float64(index)}, time.Duration(index)*tickInterval)
+	}
+	requireWithin(t, "rate limit", int(limits.rateLimit), burstRate*6/10, burstRate*85/100)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
 // A fifth of the power has links of 500 KB/s, and clients offer 600 KB/s.
@@ -41,7 +43,11 @@ func TestThinNodeOpensOnlyTheLastLane(t *testing.T) {
 	c := startChain(t, chainOptions{seed: 1, powers: append(listEqualPowers(6), 0)})
 	thin := c.nodes[5]
 	thin.DownlinkRate, thin.isBehind = 300e3, true
-	c.offerLoad(c.nodes[:5], 2000, 4*time.Second)
+	// The peers' statuses show the lag, and one of them may be lost on the full link.
+	timeout := (maxCatchUpLag+2)*time.Second + 2*mesh.MaxStatusInterval
+	for end := c.Now() + timeout; c.Now() < end && !thin.IsPaused(); {
+		c.offerLoad(c.nodes[:5], 2000, time.Second)
+	}
 	require.True(t, thin.IsPaused())
 	thin.isBehind = false
 	require.False(t, c.RunUntil(15*time.Second, thin.owner.hasOpenLane))
@@ -51,4 +57,23 @@ func TestThinNodeOpensOnlyTheLastLane(t *testing.T) {
 		node.Kill()
 	}
 	c.waitUntil(3*laneTimeout, "the thin node's lane", thin.owner.hasOpenLane)
+}
+
+// Two of seven nodes have links of 400 KB/s, and clients offer 500 KB/s.
+func TestLateSignersLowerRateLimitOnlyWhileChainIsSlow(t *testing.T) {
+	c := startChain(t, chainOptions{seed: 1, powers: listEqualPowers(7)})
+	limits := &c.nodes[0].table.capacity
+	for _, node := range c.nodes[5:] {
+		node.DownlinkRate = 400e3
+	}
+	c.offerLoad(c.nodes[:5], 2500, 8*time.Second)
+	require.EqualValues(t, initialRateLimit, limits.rateLimit)
+	for range 3 {
+		c.isHalted = true
+		c.offerLoad(c.nodes[:5], 2500, time.Second)
+		c.isHalted = false
+		c.offerLoad(c.nodes[:5], 2500, time.Second)
+	}
+	require.Less(t, limits.rateLimit, 500e3)
+	require.True(t, math.IsInf(limits.congestedRate, 1))
 }

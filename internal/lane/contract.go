@@ -5,6 +5,7 @@
 package lane
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
@@ -16,6 +17,9 @@ type Entry struct {
 	stream.Entry
 	ID      stream.ID
 	Encoded []byte
+	// IsReplicated is not nil in DeliverEntries. It is set, then or later, once a node in another site, where there is
+	// one, is known to hold the batch.
+	IsReplicated *atomic.Bool
 }
 
 // Price orders transactions as the application's fee rules do. It is zero if the application has none.
@@ -54,6 +58,19 @@ type Commit struct {
 	Draws [2]Draw
 }
 
+// SpreadTips holds, for each followed lane, the last batch that the voters are expected to hold. A block with a later
+// one would wait for it, and the voters would fetch it a second time.
+type SpreadTips map[batch.LaneID]uint64
+
+// Includes is also true for a batch of any other lane, and for nil.
+func (s SpreadTips) Includes(source *batch.Reference) bool {
+	if source == nil {
+		return true
+	}
+	tip, isFollowed := s[source.Lane]
+	return !isFollowed || source.Sequence <= tip
+}
+
 // Service is what the rest of the node calls, within the event loop.
 type Service interface {
 	// GetMinPrice returns the lowest price at which the node may admit a client's transaction. ErrCutOff and
@@ -62,11 +79,19 @@ type Service interface {
 	// AppendTransaction takes a checked transaction of at most stream.MaxTransactionBytes, which must never be modified.
 	// Those on the origin's disk precede all others. Sequences are consecutive, from 1.
 	AppendTransaction(transaction []byte, price Price) stream.Sequence
+	// GetResendBytes returns what ResendTransactions may get now, besides its last transaction. It is zero while the
+	// lanes are full.
+	GetResendBytes() int
+	// ResendTransactions sends checked transactions of any origin once, in a stream of their own. No block up to height
+	// may hold them.
+	ResendTransactions(transactions [][]byte, price Price, height int64)
 	// ReportForgedBatch reports that DeliverEntries has brought an entry that CheckEntries calls invalid at every node.
 	// The node drops the lane, and follows none of its owner's validators for forgeryPenalty.
 	ReportForgedBatch(lane batch.LaneID)
 	// RemoveTransaction reports that a submission has committed or was dropped.
 	RemoveTransaction(sequence stream.Sequence)
+	// GetSpreadTips returns the batches that a proposal may name now.
+	GetSpreadTips() SpreadTips
 	// HandleCommit follows the RemoveTransaction calls of each block. No lane has capacity before the first call.
 	HandleCommit(commit Commit)
 }

@@ -39,6 +39,7 @@ type testNode struct {
 	// released holds the transactions in the order of release, with repetitions.
 	released, unaccepted  []*record
 	deliveredBytes        int
+	lastEntry             Entry
 	isBehind, isCensoring bool
 	// interceptSubmission replaces the handling of each submission, as a faulty last hop can.
 	interceptSubmission func(owner *testNode, lane batch.LaneID, route batch.Route, payload []byte)
@@ -239,7 +240,7 @@ func (n *testNode) CheckEntries(entries []Entry, finish func([]Verdict)) {
 }
 
 func (n *testNode) DeliverEntries(_ batch.Reference, entries []Entry) {
-	n.deliveredBytes += sumBytes(entries)
+	n.deliveredBytes, n.lastEntry = n.deliveredBytes+sumBytes(entries), entries[0]
 	for _, entry := range entries {
 		link := stream.Link{ID: entry.ID, Previous: entry.Previous}
 		for _, released := range n.receiver.Add(nil, link, entry, len(entry.Encoded), n.chain.commit.Height) {

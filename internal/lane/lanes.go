@@ -30,7 +30,8 @@ type Lanes struct {
 // New returns a node's lanes, with a new incarnation of its stream. It registers mesh.ProtocolLanes.
 func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Transport) *Lanes {
 	table := &laneTable{
-		mesh: node, sites: newSiteTracker(node), capacity: capacity{laneCount: 1, congestedRate: math.Inf(1)},
+		mesh: node, sites: newSiteTracker(node),
+		capacity:     capacity{laneCount: 1, concentration: 1, congestedRate: math.Inf(1)},
 		ignoredUntil: map[batch.LaneID]time.Duration{}, bannedUntil: map[chain.Address]time.Duration{},
 	}
 	l := &Lanes{OnBlockLimit: func(int64) {}, table: table, pool: pool}
@@ -40,7 +41,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 	l.origin = &origin{
 		outbox: outbox{laneTable: table, owner: l.owner, byID: map[stream.ID]*outgoingEntry{}},
 		pool:   pool, stream: stream.NewOrigin(node.Random.Uint64()), prices: map[stream.Sequence]Price{},
-		auditBlockCount: minAuditBlockCount,
+		auditBlockCount: minAuditBlockCount, quota: quota{incarnations: map[uint64]bool{}},
 	}
 	l.owner.timer, l.origin.timer = node.NewTimer(l.owner.flushQueues), node.NewTimer(l.origin.flushEntries)
 	l.tickTimer = node.NewTimer(l.handleTick)
@@ -58,10 +59,13 @@ func (l *Lanes) IsPaused() bool { return l.table.isPaused }
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
 	l.table.updatePause()
-	l.table.capacity.updateRates(measureQuorumLoad(l.table.mesh), l.table.measureLag())
+	l.table.capacity.updateRates(l.table.measureStrain(), l.table.mesh.Now())
+	l.origin.quota.handleTick(!l.table.capacity.isNearlyFull())
 	l.checkCongestion()
 	l.owner.updateOwnership()
+	l.origin.updateLaneWait(l.table.listCandidates())
 	l.table.capacity.laneCount = max(len(l.table.listOpenLanes()), 1)
+	l.table.capacity.updateConcentration(l.table.mesh.Self.Slowdown)
 	l.tickTimer.Reset(tickInterval)
 }
 
@@ -90,6 +94,14 @@ func (l *Lanes) GetMinPrice() (Price, error) { return l.origin.getMinPrice() }
 
 func (l *Lanes) AppendTransaction(transaction []byte, price Price) stream.Sequence {
 	return l.origin.appendTransaction(transaction, price)
+}
+
+func (l *Lanes) GetSpreadTips() SpreadTips {
+	tips := SpreadTips{}
+	for _, view := range l.table.views {
+		tips[view.Lane], _ = l.table.transport.GetSpreadTip(view.Lane, l.table.isCurrent)
+	}
+	return tips
 }
 
 func (l *Lanes) ReportForgedBatch(lane batch.LaneID) { l.table.banOwner(lane) }
@@ -132,7 +144,14 @@ func (l *Lanes) deliverBatch(source batch.Reference, header batchHeader, entries
 	if err := l.table.recordBatch(l.table.findView(source.Lane), header, entries); err != nil || len(entries) == 0 {
 		return err
 	}
+	isReplicated := l.table.watchReplication(source)
+	for index := range entries {
+		entries[index].IsReplicated = isReplicated
+	}
 	l.pool.DeliverEntries(source, entries)
+	for _, entry := range entries {
+		l.origin.quota.recordDelivery(entry, l.origin.byID[entry.ID] != nil)
+	}
 	if l.origin.recordEchoes(source, entries) {
 		l.HandleReplicaTips(source.Lane)
 	}
@@ -140,6 +159,7 @@ func (l *Lanes) deliverBatch(source batch.Reference, header batchHeader, entries
 }
 
 func (l *Lanes) HandleReplicaTips(lane batch.LaneID) {
+	l.table.proveReplication(lane)
 	l.origin.completeEntries(lane)
 	l.origin.acceptTransactions()
 }
@@ -150,20 +170,16 @@ func (l *Lanes) HandleSubmission(lane batch.LaneID, isStaked bool, route batch.R
 	if err != nil || len(payload) > maxEntriesBytes || len(entries) > 1 && sumBytes(entries) > targetSubmissionBytes {
 		return
 	}
-	isQueued := lane == l.owner.tip.Lane && l.owner.queueEntries(getStakeClass(isStaked), entries, header.Price, false)
-	if isQueued && !header.NeedsAcknowledgement {
-		return
-	}
 	reply := replyHeader{Digest: computeDigest(lane, header, entries)}
-	if isQueued {
+	if lane == l.owner.tip.Lane && l.owner.queueEntries(getStakeClass(isStaked), entries, header.Price, false) {
 		reply.Signature = l.table.mesh.Sign(reply.getSignBytes(l.table.mesh))
 	}
 	l.table.transport.SendReply(lane, route, encodeMessage(reply, nil))
 }
 
-func (l *Lanes) HandleReply(_ batch.LaneID, isFromOtherSite bool, payload []byte) {
+func (l *Lanes) HandleReply(lane batch.LaneID, payload []byte) {
 	if reply, _, err := decodeMessage[replyHeader](payload); err == nil {
-		l.origin.applyReply(reply, isFromOtherSite)
+		l.origin.applyReply(l.table.findView(lane), reply)
 		l.origin.acceptTransactions()
 	}
 }

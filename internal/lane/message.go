@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -58,8 +59,6 @@ type submissionHeader struct {
 	Number uint64
 	// Price is the lowest among the entries.
 	Price Price
-	// NeedsAcknowledgement requests a reply even if the owner queues the entries.
-	NeedsAcknowledgement bool
 }
 
 // replyHeader is an acknowledgement if the owner has signed it, and otherwise a refusal. A hop that forges a refusal
@@ -105,7 +104,7 @@ func decodeMessage[Header any](encoded []byte) (header Header, entries []Entry, 
 			return header, nil, fmt.Errorf("entry %d: %w", len(entries), err)
 		}
 		size := len(remainder) - len(next)
-		entries, remainder = append(entries, Entry{entry, id, remainder[:size:size]}), next
+		entries, remainder = append(entries, Entry{Entry: entry, ID: id, Encoded: remainder[:size:size]}), next
 	}
 	chargeHashing(entries)
 	return header, entries, nil
@@ -117,20 +116,32 @@ func encodeBatchBody(header batchHeader, entries []Entry) []byte {
 	return s2.Encode(nil, encoded)
 }
 
+type batchBody struct {
+	header  batchHeader
+	entries []Entry
+}
+
+var bodyCache = virtual.Cache[batchBody]{MaxCount: virtual.BatchResultCount}
+
 func decodeBatchBody(body []byte) (batchHeader, []Entry, error) {
 	size, _ := s2.DecodedLen(body) // Decode returns the same error.
 	if size > batch.MaxBodyBytes {
 		return batchHeader{}, nil, fmt.Errorf("body expands to %d bytes, limit is %d", size, batch.MaxBodyBytes)
 	}
 	virtual.Charge(virtual.CodedKilobyte, 1+size>>11) // S2 takes up to half as long as that unit.
-	encoded, err := s2.Decode(nil, body)
-	if err != nil {
-		return batchHeader{}, nil, fmt.Errorf("decompress body of %d bytes: %w", len(body), err)
-	}
+	decoded, err := bodyCache.Get(func() (decoded batchBody, err error) {
+		encoded, err := s2.Decode(nil, body)
+		if err != nil {
+			return decoded, fmt.Errorf("decompress body of %d bytes: %w", len(body), err)
+		}
+		decoded.header, decoded.entries, err = decodeMessage[batchHeader](encoded)
+		return decoded, err
+	}, body)
 	if virtual.IsEnabled {
-		encoded = virtual.CloneReadOnly(encoded)
+		chargeHashing(decoded.entries)
+		decoded.entries = slices.Clone(decoded.entries) // The caller sets IsReplicated.
 	}
-	return decodeMessage[batchHeader](encoded)
+	return decoded.header, decoded.entries, err
 }
 
 func chargeHashing(entries []Entry) {

@@ -13,15 +13,16 @@ import (
 
 const (
 	// submitPeriod is the least time between two flushes of an origin. idleSubmitPeriod replaces it while the lanes are
-	// nearly idle and all earlier transactions are accepted, for a client that waits for each answer.
+	// nearly idle and all earlier transactions are accepted, for a client that waits for each answer, and for
+	// minBulkBytes.
 	submitPeriod     = 100 * time.Millisecond
 	idleSubmitPeriod = 2 * time.Millisecond
+	// maxSubmitPeriod bounds it in a slowdown. Each submission costs about five packets and two signature operations.
+	maxSubmitPeriod = 300 * time.Millisecond
 	// An origin refuses a transaction if those of its own that wait for a lane and pay as much or more would fill all
 	// lanes for maxBacklogDelay. It refuses any once maxBacklogBytes are in no complete entry.
 	maxBacklogDelay = 500 * time.Millisecond
 	maxBacklogBytes = 32 << 20
-	// It also refuses any above maxLag, where the prices that it knows are stale.
-	maxLag = 3 * targetLag / 2
 	// An origin looks for lost entries after minAuditBlockCount blocks, and doubles that each time it finds some.
 	minAuditBlockCount = 8
 	maxAuditBlockCount = 128
@@ -33,6 +34,7 @@ type origin struct {
 	pool   Pool
 	stream *stream.Origin
 	timer  *mesh.Timer
+	quota  quota
 	// prices has each pending transaction.
 	prices map[stream.Sequence]Price
 	// The transactions after sealedSequence have unsealedBytes.
@@ -41,11 +43,12 @@ type origin struct {
 	// backlogPrice is the lowest that the backlog admitted at flushedAt.
 	flushedAt    time.Duration
 	backlogPrice Price
-	// lanePrice, lag and isCutOff are cached until admissionExpiry.
+	// lanePrice and isCutOff are cached until admissionExpiry.
 	lanePrice       Price
-	lag             time.Duration
 	isCutOff        bool
 	admissionExpiry time.Duration
+	// laneWaitEnd is maxLaneWait after the node found that it has no lane, or zero while it has one.
+	laneWaitEnd time.Duration
 	// auditSequence was the completeSequence at auditHeight, when auditCount transactions up to it were pending.
 	auditCount                   int
 	auditSequence                stream.Sequence
@@ -55,37 +58,64 @@ type origin struct {
 func (o *origin) refreshAdmission() {
 	if now := o.mesh.Now(); now >= o.admissionExpiry {
 		candidates := o.listCandidates()
+		o.updateLaneWait(candidates)
 		if o.isCutOff, o.admissionExpiry = len(candidates) == 0, now+submitPeriod/2; !o.isCutOff {
-			o.lanePrice, o.lag = computeLanePrice(candidates), o.measureLag()
+			o.lanePrice = computeLanePrice(candidates)
 		}
 	}
+}
+
+func (o *origin) updateLaneWait(candidates []candidate) {
+	if len(candidates) > 0 {
+		o.laneWaitEnd = 0
+	} else if o.laneWaitEnd == 0 {
+		o.laneWaitEnd = o.mesh.Now() + maxLaneWait
+	}
+}
+
+// isLanePending reports whether the lack of a lane is probably transient: the node has just started, or its peers
+// answer and a commit or a connection is recent. A slow handshake looks like a path to another site, which
+// holds no copy until that is proven.
+func (o *origin) isLanePending() bool {
+	now, maxCommitAge := o.mesh.Now(), forgetCommitCount*max(o.capacity.commit.BlockInterval, time.Second)
+	return now < maxLaneWait || now < o.laneWaitEnd && o.sites.hasAnsweringPeer() && !o.isSiteIsolated() &&
+		(now < o.capacity.committedAt+maxCommitAge || o.sites.hasNewPeer())
 }
 
 func (o *origin) getMinPrice() (Price, error) {
 	o.refreshAdmission()
 	switch backlogBytes := o.byteCount + o.unsealedBytes; {
+	case o.isCutOff && o.isLanePending():
+		return 0, ErrLanePending
 	case o.isCutOff:
 		return 0, ErrCutOff
-	case o.lag > maxLag:
-		return 0, fmt.Errorf("%w: batches reach the node %v late, limit is %v", ErrBacklogFull, o.lag, maxLag)
 	case backlogBytes >= maxBacklogBytes:
 		return 0, fmt.Errorf("%w: they have %d bytes, limit is %d", ErrBacklogFull, backlogBytes, maxBacklogBytes)
 	}
-	return max(o.lanePrice, o.backlogPrice), nil
+	now := o.mesh.Now()
+	price, quotaPrice := max(o.lanePrice, o.backlogPrice), o.quota.computeMinPrice(o.capacity.rateLimit, now)
+	isFull := o.capacity.isLate && now < o.capacity.drainsUntil || quotaPrice > 0 && o.capacity.isNearlyFull()
+	if price > 0 {
+		o.quota.applyUntil(now + quotaLifetime)
+	} else if isFull && !o.capacity.isOutlier() {
+		o.quota.applyUntil(now + drainTime) // Only this node's own measurement says so.
+	}
+	return max(price, quotaPrice), nil
 }
 
 func (o *origin) appendTransaction(transaction []byte, price Price) stream.Sequence {
 	sequence := o.stream.Append(transaction)
 	o.prices[sequence] = price
 	o.unsealedBytes += len(transaction)
+	o.quota.recordAdmission(bid{price, len(transaction)}, o.mesh.Now())
 	o.scheduleFlush()
 	return sequence
 }
 
 func (o *origin) scheduleFlush() {
-	period := o.mesh.Self.ScaleDuration(submitPeriod)
-	if o.acceptedSequence == o.sealedSequence && o.stream.GetLastSequence() > o.sealedSequence &&
-		o.capacity.isNearlyIdle() {
+	period := min(o.mesh.Self.ScaleBackgroundPeriod(submitPeriod), maxSubmitPeriod)
+	if o.unsealedBytes >= minBulkBytes || o.acceptedSequence == o.sealedSequence &&
+		o.stream.GetLastSequence() > o.sealedSequence && o.capacity.isNearlyIdle() {
 		period = idleSubmitPeriod
 	}
 	o.timer.FireWithin(o.flushedAt + period - o.mesh.Now())
@@ -121,8 +151,7 @@ func (o *origin) flushEntries() {
 func (o *origin) addSealedEntries(sealed []stream.Entry, sequences []stream.Sequence) {
 	var entries []Entry
 	for _, entry := range sealed {
-		encoded := entry.AppendEncoding(make([]byte, 0, entry.ComputeSize()))
-		outgoing := &outgoingEntry{Entry: Entry{entry, stream.ComputeID(encoded), encoded}, price: math.MaxUint64}
+		outgoing := &outgoingEntry{Entry: encodeEntry(entry), price: math.MaxUint64}
 		for _, sequence := range sequences[:len(entry.Transactions)] {
 			outgoing.price, outgoing.lastSequence = min(outgoing.price, o.prices[sequence]), sequence
 		}

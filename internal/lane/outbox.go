@@ -12,20 +12,23 @@ import (
 const (
 	// targetSubmissionBytes bounds a submission, unless it has only one entry.
 	targetSubmissionBytes = 9 << 10
-	// An entry goes to another lane unless it returns within echoTimeout, plus the round trip, the lane's queue and its
-	// own transfer at minTransferRate. Each timeout adds another echoTimeout, up to maxTimeoutCount.
+	// An origin with minBulkBytes of incomplete entries fills lanes alone, so it draws no random ones.
+	minBulkBytes = 48 << 10
+	// An entry goes to another lane unless the owner replies within replyTimeout, and it then returns within echoTimeout
+	// plus the lane's queue. Both grow by its transfer at minTransferRate, and by twice the recent delays, of up to
+	// maxReplyDelay. Each missing echo adds another echoTimeout, up to maxTimeoutCount.
+	maxReplyDelay   = 2 * time.Second
+	replyTimeout    = 200 * time.Millisecond
 	echoTimeout     = 700 * time.Millisecond
 	minTransferRate = 128 << 10
 	maxTimeoutCount = 8
 	// A tip proves a copy of a batch only for echoLifetime. A node that joins a lane later may have skipped the batch, so
 	// that is below the 3 s for which such a node goes back.
 	echoLifetime = 2 * time.Second
-	// A lane is avoided for timeoutPenalty after a timeout, and for refusalPenalty after a refusal.
+	// A lane is avoided for refusalPenalty after a refusal, and for timeoutPenalty after a timeout. A late acknowledgement
+	// counts as a refusal.
 	timeoutPenalty = 30 * time.Second
 	refusalPenalty = time.Second
-	// An acknowledgement costs a packet on each hop. It is requested only if the echo needs over maxEchoDelay beyond
-	// the seal period, or the lanes are nearly idle.
-	maxEchoDelay = 60 * time.Millisecond
 )
 
 // outgoingEntry is an entry of this node. It is complete once a node in another site holds a batch with it.
@@ -33,18 +36,21 @@ type outgoingEntry struct {
 	Entry
 	price        Price
 	lastSequence stream.Sequence
-	// lane is nil while the entry waits for one. Otherwise its submission times out at deadline plus queueDelay, the
-	// longest that the lane has announced since. digest is that of the submission until its reply, and then zero.
-	lane                 *laneView
-	digest               chain.Hash
-	deadline, queueDelay time.Duration
-	timeoutCount         int
+	// lane is nil while the entry waits for one. digest is that of the submission until its reply, and then zero.
+	lane   *laneView
+	digest chain.Hash
+	// The reply or the echo is awaited since waitingSince, and needs transferTime. queueDelay is the longest that the
+	// lane has announced since the submission.
+	waitingSince, transferTime, queueDelay time.Duration
+	timeoutCount                           int
 	// echo is the last batch in which the entry has returned, at echoedAt.
 	echo     batch.Reference
 	echoedAt time.Duration
 	// isAcknowledged is set while an owner in another site, where there is one, holds the entry.
 	isAcknowledged, isComplete bool
 }
+
+func (e *outgoingEntry) isAwaitingReply() bool { return e.digest != chain.Hash{} }
 
 // detachLane ends the entry's submission, if it has one.
 func (e *outgoingEntry) detachLane() {
@@ -65,6 +71,8 @@ type outbox struct {
 	byteCount int
 	// completeSequence is the last transaction before entries.
 	completeSequence stream.Sequence
+	// replyDelay is the decaying maximum by which replies have exceeded their transferTime.
+	replyDelay time.Duration
 }
 
 func (o *outbox) addEntry(entry *outgoingEntry) {
@@ -96,14 +104,28 @@ func (o *outbox) expireSubmissions(isCutOff bool) (hasExpired bool) {
 		announcedDelay := entry.lane.header.Queues[o.getOwnClass()].getDelay()
 		entry.queueDelay = max(entry.queueDelay, min(announcedDelay, hardQueueDelay))
 		if isCutOff || o.capacity.isHalted(now) && announcedDelay > 0 && o.isOpen(entry.lane) {
-			entry.deadline = max(entry.deadline, now+echoTimeout)
-		} else if now >= entry.deadline+entry.queueDelay {
+			entry.waitingSince, entry.timeoutCount = now, 0
+		} else if now >= entry.waitingSince+o.computeTimeout(entry) {
+			if !entry.isAwaitingReply() {
+				entry.timeoutCount = min(entry.timeoutCount+1, maxTimeoutCount)
+			} else if now > entry.lane.lateReplyDueAt+2*maxReplyDelay || entry.lane.lateDigest == (chain.Hash{}) {
+				entry.lane.lateDigest, entry.lane.lateReplyDueAt = entry.digest, entry.waitingSince+entry.transferTime
+			}
 			entry.lane.avoidedUntil, hasExpired = now+timeoutPenalty, true
-			entry.timeoutCount = min(entry.timeoutCount+1, maxTimeoutCount)
 			entry.detachLane()
 		}
 	}
 	return hasExpired
+}
+
+// computeTimeout follows the measured delays, because a second copy of a late entry adds to the load that delays it.
+func (o *outbox) computeTimeout(entry *outgoingEntry) time.Duration {
+	delay := entry.transferTime + 2*max(min(entry.lane.lag, maxReplyDelay), o.replyDelay)
+	if entry.isAwaitingReply() {
+		return delay + o.mesh.Self.ScaleDuration(replyTimeout)
+	}
+	return delay + entry.queueDelay + o.mesh.Self.ScaleDuration(echoTimeout/2) + // Half of it is for the seal period.
+		echoTimeout/2 + time.Duration(entry.timeoutCount)*echoTimeout
 }
 
 // submitEntries sends the waiting entries in order, and returns those for which no lane has room.
@@ -111,12 +133,13 @@ func (o *outbox) submitEntries(candidates []candidate) []*outgoingEntry {
 	waiting := slices.DeleteFunc(slices.Clone(o.entries), func(entry *outgoingEntry) bool {
 		return entry.lane != nil || entry.isComplete
 	})
+	isBulk := o.byteCount >= minBulkBytes
 	for len(waiting) > 0 {
 		count, byteCount, price := 1, len(waiting[0].Encoded), waiting[0].price
 		for ; count < len(waiting) && byteCount+len(waiting[count].Encoded) <= targetSubmissionBytes; count++ {
 			byteCount, price = byteCount+len(waiting[count].Encoded), min(price, waiting[count].price)
 		}
-		lane, isFound := o.selectLane(candidates, price)
+		lane, isFound := o.selectLane(candidates, price, isBulk)
 		if !isFound {
 			break
 		}
@@ -136,39 +159,46 @@ func (o *outbox) sendSubmission(lane candidate, outgoing []*outgoingEntry, price
 	}
 	transferTime := lane.roundTrip + computeTransferTime(sumBytes(entries), minTransferRate)
 	queueDelay := min(o.estimateQueueDelay(lane), hardQueueDelay)
-	needsAcknowledgement := transferTime+queueDelay > maxEchoDelay || o.capacity.isNearlyIdle()
-	header := submissionHeader{o.mesh.Random.Uint64(), price, needsAcknowledgement}
+	header := submissionHeader{o.mesh.Random.Uint64(), price}
+	var digest chain.Hash
 	if lane.Lane.Owner == o.mesh.Self.ID {
 		isSent = o.owner.queueEntries(classStaked, entries, price, true)
 	} else {
 		isSent = o.transport.SendSubmission(lane.Lane, encodeMessage(header, entries))
+		digest = computeDigest(lane.Lane, header, entries)
 	}
 	if isSent {
 		lane.outstandingBytes += sumBytes(entries)
-		digest := computeDigest(lane.Lane, header, entries)
 		for _, entry := range outgoing {
 			entry.lane, entry.digest, entry.queueDelay = lane.laneView, digest, queueDelay
-			timeout := o.mesh.Self.ScaleDuration(echoTimeout/2) + echoTimeout/2 // Half of it is for the seal period.
-			entry.deadline = o.mesh.Now() + transferTime + timeout + time.Duration(entry.timeoutCount)*echoTimeout
+			entry.waitingSince, entry.transferTime = o.mesh.Now(), transferTime
 		}
 	}
 	return isSent
 }
 
 // applyReply verifies at most one signature for each submission.
-func (o *outbox) applyReply(reply replyHeader, isFromOtherSite bool) {
-	var isVerified, isQueued bool
-	isCopySufficient := isFromOtherSite || !o.sites.hasOtherSite()
-	for _, entry := range o.entries {
-		if entry.lane == nil || entry.digest != reply.Digest || entry.digest == (chain.Hash{}) {
-			continue
-		}
-		if !isVerified {
-			isVerified, isQueued = true, reply.Signature != chain.Signature{} &&
-				o.mesh.VerifySignature(entry.lane.Lane.Owner, reply.getSignBytes(o.mesh), reply.Signature)
-		}
-		if entry.digest, entry.isAcknowledged = (chain.Hash{}), isCopySufficient; !isQueued {
-			entry.lane.avoidedUntil = max(entry.lane.avoidedUntil, o.mesh.Now()+refusalPenalty)
+func (o *outbox) applyReply(lane *laneView, reply replyHeader) {
+	_, isOwnerRemote, _ := o.transport.GetPath(lane.Lane)
+	now, isCopySufficient := o.mesh.Now(), isOwnerRemote || !o.sites.hasOtherSite()
+	answered := slices.DeleteFunc(slices.Clone(o.entries), func(entry *outgoingEntry) bool {
+		return entry.lane != lane || entry.digest != reply.Digest
+	})
+	if reply.Digest == (chain.Hash{}) || len(answered) == 0 && reply.Digest != lane.lateDigest {
+		return
+	}
+	isQueued := reply.Signature != chain.Signature{} &&
+		o.mesh.VerifySignature(lane.Lane.Owner, reply.getSignBytes(o.mesh), reply.Signature)
+	dueAt := lane.lateReplyDueAt
+	if len(answered) > 0 {
+		dueAt = answered[0].waitingSince + answered[0].transferTime
+	} else if lane.lateDigest = (chain.Hash{}); isQueued {
+		lane.avoidedUntil = min(lane.avoidedUntil, now+refusalPenalty)
+	}
+	o.replyDelay = max(o.replyDelay*7/8, min(now-dueAt, maxReplyDelay))
+	for _, entry := range answered {
+		if entry.digest, entry.isAcknowledged, entry.waitingSince = (chain.Hash{}), isCopySufficient, now; !isQueued {
+			lane.avoidedUntil = max(lane.avoidedUntil, now+refusalPenalty)
 			entry.detachLane()
 		}
 	}

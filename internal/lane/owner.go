@@ -78,9 +78,9 @@ func (o *owner) updateOwnership() {
 		}
 	case o.isPaused || o.sites.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
 		o.occupiedAt = now // Such a node cannot tell which lanes are vacant.
-	case now < o.thinUntil && len(o.listOpenLanes()) > 0:
+	case now < o.recoveredAt && len(o.listOpenLanes()) > 0:
 		o.occupiedAt = now
-	case now < o.thinUntil && now-o.occupiedAt < laneTimeout:
+	case now < o.recoveredAt && now-o.occupiedAt < laneTimeout:
 	case !o.hasLane() && float64(now-o.occupiedAt) >= float64(openingDelay)*math.Log2(expectedRank/targetLaneCount):
 		o.tip, o.isClosing = batch.Reference{Lane: batch.LaneID{Owner: self.ID, Epoch: o.mesh.Random.Uint64()}}, false
 		o.heartbeat = 0
@@ -100,8 +100,7 @@ func (o *owner) queueEntries(class stakeClass, entries []Entry, price Price, isC
 }
 
 func (o *owner) scheduleFlush() {
-	period := min(time.Duration(o.countActiveLanes())*batchSpacing, maxSealPeriod)
-	o.timer.FireWithin(o.flushedAt + o.mesh.Self.ScaleDuration(period) - o.mesh.Now())
+	o.timer.FireWithin(o.flushedAt + o.computeSealPeriod() - o.mesh.Now())
 }
 
 // flushQueues checks all new entries together, and then seals.

@@ -140,4 +140,30 @@ func TestNodeThatIsBehindFollowsNoLane(t *testing.T) {
 	behind.isBehind = false
 	c.waitUntil(3*time.Second, "a lane", func() bool { return !behind.GetStatus().IsCutOff })
 	c.requireAcceptance(time.Second, c.offerLoad(c.nodes[5:], 100, time.Second)...)
+	if c.RunUntil(recoveryPeriod/2, behind.owner.hasOpenLane) {
+		t.Fatal("the node has opened a lane within recoveryPeriod")
+	}
+	c.waitUntil(recoveryPeriod, "the node's own lane", behind.owner.hasOpenLane)
+}
+
+func TestNodeThatStartsBehindDownloadsNoBatch(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(6)})
+	site, others := c.nodes[4:], c.nodes[:4]
+	for _, node := range site {
+		node.Kill()
+	}
+	c.offerLoad(others, 100, 2*time.Second)
+	height := c.commit.Height
+	c.commit.Height = 1
+	for _, node := range site {
+		node.isBehind, node.deliveredBytes = true, 0
+		node.Restart()
+	}
+	c.commit.Height = height
+	restarted := site[0]
+	c.Connect(restarted.Node, site[1].Node, time.Millisecond)
+	c.Run(10 * time.Millisecond)
+	restarted.DialRandomly(4, c.getRoundTrip)
+	c.offerLoad(others, 100, 2*time.Second)
+	requireWithin(t, "delivered bytes", restarted.deliveredBytes, 0, 0)
 }

@@ -6,10 +6,17 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 )
 
 // ErrCutOff refuses a transaction that the node cannot replicate. Its client should use another node.
 var ErrCutOff = errors.New("the node is cut off from the network")
+
+// ErrLanePending is ErrCutOff while the node expects a lane soon. Its client should wait.
+var ErrLanePending = fmt.Errorf("%w, but expects a lane soon", ErrCutOff)
+
+// maxLaneWait bounds ErrLanePending. It covers the proof of a new peer's site, and forgetCommitCount commits.
+const maxLaneWait = 5 * time.Second
 
 // ErrBacklogFull refuses a transaction at any price.
 var ErrBacklogFull = errors.New("too many of the node's transactions wait for a lane")

@@ -194,13 +194,26 @@ func TestCutOffNodeRefusesAtOnce(t *testing.T) {
 	c.offerLoad(c.nodes, 100, 3*time.Second)
 	origin.SetSilent(true)
 	c.Run(900 * time.Millisecond)
-	if err := origin.submitNew(testTransactionBytes, 1).refusal; !errors.Is(err, ErrCutOff) {
-		t.Fatalf("refusal is %v, expected ErrCutOff", err)
+	if err := origin.submitNew(testTransactionBytes, 1).refusal; !errors.Is(err, ErrCutOff) ||
+		errors.Is(err, ErrLanePending) {
+		t.Fatalf("refusal is %v, expected ErrCutOff without a wait", err)
 	}
 	c.Run(2 * dropTimeout)
 	origin.SetSilent(false)
 	c.Run(3 * time.Second)
 	c.requireAcceptance(time.Second, origin.submitNew(testTransactionBytes, 1))
+}
+
+func TestNodeWithoutLaneIsStartingOnlyAtFirst(t *testing.T) {
+	node := startChain(t, chainOptions{powers: listEqualPowers(4)}).nodes[1]
+	node.Restart()
+	for _, expected := range []bool{true, false} {
+		if err := node.submitNew(testTransactionBytes, 1).refusal; !errors.Is(err, ErrCutOff) ||
+			errors.Is(err, ErrLanePending) != expected {
+			t.Fatalf("refusal is %v, expected ErrCutOff, and ErrLanePending: %v", err, expected)
+		}
+		node.chain.Run(maxLaneWait)
+	}
 }
 
 func TestSingleValidatorAcceptsWithAndWithoutFollowers(t *testing.T) {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -10,11 +11,13 @@ import (
 )
 
 const (
-	// Origins fill the best ranked lanes, each to activeUtilization of its share and at most to maxActiveRate, which a
-	// distant connection with packet loss carries. The other lanes only seal heartbeats.
+	// Origins fill the best ranked lanes, each to activeUtilization of its share and at most to maxActiveRate. The
+	// other lanes only seal heartbeats. A distant connection with packet loss carries less, so a mean lag of the
+	// target divides that rate by 1 + lagWeight.
 	minActiveCount    = 4
 	activeUtilization = 0.7
 	maxActiveRate     = 80 << 10
+	lagWeight         = 3
 	// An origin takes the best of choiceCount random lanes. The best of all would be the same one for every origin.
 	choiceCount = 3
 	// spillDelay is the queue delay beyond which an origin draws among all lanes.
@@ -33,13 +36,17 @@ type candidate struct {
 	*laneView
 	queue     queueState
 	roundTrip time.Duration
-	// replicationDelay estimates how long it takes to learn of a copy in another site.
-	replicationDelay time.Duration
+	// needsEcho is set unless the owner's acknowledgement proves a copy in another site, where there is one.
+	needsEcho bool
 }
 
-func (t *laneTable) countActiveLanes() int {
-	rate := min(activeUtilization*t.capacity.getLaneRate(), maxActiveRate)
-	return min(max(int(math.Ceil(t.capacity.observedRate/rate)), minActiveCount), t.capacity.laneCount)
+func (t *laneTable) countActiveLanes() int { return t.countNeededLanes(t.capacity.concentration) }
+
+// countNeededLanes returns the number of lanes that carry the observed rate if each seals shareCount shares.
+func (t *laneTable) countNeededLanes(shareCount float64) int {
+	limits := &t.capacity
+	rate := min(activeUtilization*limits.rateLimit/float64(limits.laneCount), maxActiveRate/(1+lagWeight*limits.meanLag))
+	return min(max(int(math.Ceil(limits.observedRate/(shareCount*rate))), minActiveCount), limits.laneCount)
 }
 
 func (t *laneTable) getOwnClass() stakeClass { return getStakeClass(t.mesh.Self.Power > 0) }
@@ -71,30 +78,38 @@ func (t *laneTable) areLanesSilent() bool {
 	return missedCount >= minMissedCount && now-t.sites.heardAt >= silenceTimeout
 }
 
+// isSiteIsolated detects a cut around the node's site, whose own lanes continue. The last peer in another site becomes
+// unusable only a status interval after the first.
+func (t *laneTable) isSiteIsolated() bool {
+	now, missedCount := t.mesh.Now(), 0
+	if now-t.capacity.committedAt < max(t.capacity.commit.BlockInterval, time.Second)*3/2 ||
+		now-t.sites.heardAt < t.mesh.Self.ScaleDuration(silenceTimeout) {
+		return false
+	}
+	for _, peer := range t.mesh.GetPeers() {
+		if peer.IsProvenRemote() && !peer.IsUsable() {
+			missedCount++
+		}
+	}
+	return missedCount >= minMissedCount
+}
+
 // listCandidates returns the usable lanes by rank, and none if the node is cut off. Avoided lanes are omitted, unless
 // there is no other.
 func (t *laneTable) listCandidates() []candidate {
-	now, replicaRoundTrip := t.mesh.Now(), t.sites.findReplicaRoundTrip()
-	if t.isStandalone() {
-		replicaRoundTrip = 0
-	} else if replicaRoundTrip == mesh.Never || t.areLanesSilent() {
+	now, hasOtherSite := t.mesh.Now(), t.sites.hasOtherSite()
+	if !t.isStandalone() && (t.sites.findReplicaRoundTrip() == mesh.Never || t.areLanesSilent() || t.isSiteIsolated()) {
 		return nil
 	}
 	var preferred, avoided []candidate
 	for _, view := range t.listOpenLanes() {
-		pathDelay, hasRoute := time.Duration(0), true
+		next := candidate{laneView: view, queue: view.header.Queues[t.getOwnClass()], needsEcho: true}
 		if view.Lane.Owner != t.mesh.Self.ID {
-			pathDelay, hasRoute = t.transport.GetPathDelay(view.Lane)
-		}
-		if !hasRoute {
-			continue
-		}
-		next := candidate{view, view.header.Queues[t.getOwnClass()], 2 * pathDelay, 2 * pathDelay}
-		if next.roundTrip < replicaRoundTrip { // The owner is in this site, so only the batch makes a copy.
-			next.replicationDelay = replicaRoundTrip + min(replicaRoundTrip, maxSealPeriod)
-		}
-		if view.Lane.Owner == t.mesh.Self.ID && t.capacity.isNearlyIdle() { // Other owners acknowledge at once.
-			next.replicationDelay += batchSpacing
+			roundTrip, isOwnerRemote, hasRoute := t.transport.GetPath(view.Lane)
+			if !hasRoute {
+				continue
+			}
+			next.roundTrip, next.needsEcho = roundTrip, hasOtherSite && !isOwnerRemote
 		}
 		if now < view.avoidedUntil || now > view.heardAt+view.heartbeat+heartbeatMargin {
 			avoided = append(avoided, next)
@@ -114,7 +129,7 @@ func (t *laneTable) estimateQueueDelay(lane candidate) time.Duration {
 }
 
 // selectLane returns the lane for a submission with the given price, if any has room for it.
-func (t *laneTable) selectLane(candidates []candidate, price Price) (selected candidate, isFound bool) {
+func (t *laneTable) selectLane(candidates []candidate, price Price, isBulk bool) (selected candidate, isFound bool) {
 	available := slices.DeleteFunc(slices.Clone(candidates), func(lane candidate) bool {
 		return lane.outstandingBytes > t.capacity.computeLaneBytes(maxQueueDelay) ||
 			price < lane.queue.MinPrice && t.estimateQueueDelay(lane) > maxQueueDelay
@@ -122,26 +137,56 @@ func (t *laneTable) selectLane(candidates []candidate, price Price) (selected ca
 	if len(available) == 0 {
 		return candidate{}, false
 	}
-	selected = t.drawBestLane(available[:min(t.countActiveLanes(), len(available))])
+	chooseLane := t.drawBestLane
+	if isBulk {
+		chooseLane = t.findBulkLane
+	}
+	selected = chooseLane(available[:min(t.countActiveLanes(), len(available))])
 	if t.estimateQueueDelay(selected) > spillDelay {
-		selected = t.drawBestLane([]candidate{selected, t.drawBestLane(available)})
+		selected = chooseLane([]candidate{selected, chooseLane(available)})
 	}
 	return selected, true
 }
 
-// computeCost counts the queue twice if the owner is in this site, because the acceptance then waits for it too.
+// computeCost counts the queue twice and adds the seal period if the acceptance must wait for the batch.
 func (t *laneTable) computeCost(lane candidate) time.Duration {
-	queueCost := queueWeight * t.estimateQueueDelay(lane)
-	if lane.replicationDelay > lane.roundTrip {
-		queueCost *= 2
+	cost := queueWeight * t.estimateQueueDelay(lane)
+	if lane.needsEcho {
+		cost = 2*cost + t.computeSealPeriod()
 	}
-	return lane.replicationDelay + queueCost
+	return lane.roundTrip + cost
 }
 
-// drawBestLane reorders lanes.
+func (t *laneTable) findBulkLane(lanes []candidate) candidate {
+	return slices.MinFunc(lanes, func(a, b candidate) int {
+		return cmp.Compare(t.computeBulkCost(a), t.computeBulkCost(b))
+	})
+}
+
+// computeBulkCost estimates when a further submission would be accepted. A client waits for the slowest one, and with
+// packet loss each submission takes about another round trip.
+func (t *laneTable) computeBulkCost(lane candidate) time.Duration {
+	roundTripCount := 2 + float64(lane.outstandingBytes)/targetSubmissionBytes
+	cost := time.Duration(roundTripCount*float64(lane.roundTrip)) + t.estimateQueueDelay(lane)
+	if lane.needsEcho {
+		cost += t.computeSealPeriod() + time.Duration(roundTripCount*float64(t.sites.findReplicaRoundTrip()))
+	}
+	return cost
+}
+
+// computeSealPeriod ignores the concentration, which would otherwise save no batch.
+func (t *laneTable) computeSealPeriod() time.Duration {
+	return t.mesh.Self.ScaleDuration(min(time.Duration(t.countNeededLanes(1))*batchSpacing, maxSealPeriod))
+}
+
+// drawBestLane reorders lanes. It draws more than choiceCount while the best one needs an echo, unless the load
+// needs all lanes.
 func (t *laneTable) drawBestLane(lanes []candidate) (best candidate) {
 	bestCost := mesh.Never
-	for index := range min(choiceCount, len(lanes)) {
+	for index := range lanes {
+		if index >= choiceCount && (!best.needsEcho || best.queue.MinPrice > 0 || t.capacity.isNearlyFull()) {
+			break
+		}
 		drawnIndex := index + t.mesh.Random.IntN(len(lanes)-index)
 		lanes[index], lanes[drawnIndex] = lanes[drawnIndex], lanes[index]
 		if cost := t.computeCost(lanes[index]); cost < bestCost {

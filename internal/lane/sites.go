@@ -20,6 +20,8 @@ const forgetCommitCount = 3
 // long on a busy machine.
 const settlingTime = 4 * time.Second
 
+const startupTime = 3 * time.Second
+
 // siteState is what a node knows of other sites at first hand. The node's section of a status is that byte, and
 // its committed height (8 bytes, big-endian).
 type siteState byte
@@ -67,6 +69,7 @@ func (s *siteTracker) recordCommit(height int64) {
 }
 
 // estimatePeerHeight returns the highest height that over half of the power of the node and its peers has reported.
+// For startupTime, any peer with power suffices, since the first peers may have restarted with the node.
 func (s *siteTracker) estimatePeerHeight() int64 {
 	getHeight := func(peer *mesh.Peer) int64 { return s.peers[peer.Index].height }
 	peers, totalPower := slices.Clone(s.mesh.GetPeers()), s.mesh.Self.Power
@@ -76,7 +79,7 @@ func (s *siteTracker) estimatePeerHeight() int64 {
 	}
 	var power int64
 	for _, peer := range peers {
-		if power += peer.Power; power > totalPower-power {
+		if power += peer.Power; power > totalPower-power || power > 0 && s.mesh.Now() < startupTime {
 			return getHeight(peer)
 		}
 	}
@@ -109,6 +112,20 @@ func (s *siteTracker) findReplicaRoundTrip() time.Duration {
 		}
 	}
 	return roundTrip
+}
+
+// hasAnsweringPeer reports whether a usable peer has sent a status within the scaled silenceTimeout.
+func (s *siteTracker) hasAnsweringPeer() bool {
+	return slices.ContainsFunc(s.mesh.GetPeers(), func(peer *mesh.Peer) bool {
+		return peer.IsUsable() && s.mesh.Now()-s.peers[peer.Index].heardAt < s.mesh.Self.ScaleDuration(silenceTimeout)
+	})
+}
+
+// hasNewPeer reports whether a connection is younger than settlingTime.
+func (s *siteTracker) hasNewPeer() bool {
+	return slices.ContainsFunc(s.mesh.GetPeers(), func(peer *mesh.Peer) bool {
+		return s.mesh.Now()-s.peers[peer.Index].addedAt < settlingTime
+	})
 }
 
 func (s *siteTracker) AddPeer(peer *mesh.Peer) {

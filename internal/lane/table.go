@@ -30,12 +30,14 @@ const (
 	forgeryPenalty = time.Hour
 	// maxHeightLag is the number of blocks by which the owner of an open lane can be behind.
 	maxHeightLag = 20
-	// A node that is over maxCatchUpLag blocks behind its peers follows no lane until it is at most one behind, so that
-	// its link is free for blocks. With a full downlink, it stops at two.
-	maxCatchUpLag = 3
-	// For thinPeriod after it was behind with a full downlink, a node opens a lane only if it knows no other. Its peers
-	// would all subscribe, and the copies would delay its votes.
-	thinPeriod = time.Minute
+	// A node assembles the blocks that it has missed from its batches, while peers retain those. Over maxCatchUpLag
+	// blocks behind its peers it follows no lane, so that its link is free for whole blocks. It starts at maxJoinLag.
+	maxCatchUpLag = 15
+	maxJoinLag    = 3
+	// For recoveryPeriod after that, or thinPeriod with a full downlink, it opens a lane only if it knows no other. Its
+	// peers would all subscribe, which delays its votes, and its busy core would delay their clients.
+	recoveryPeriod = 20 * time.Second
+	thinPeriod     = time.Minute
 	// rateTolerance is the multiple of its share at which a lane is faulty. Nodes can disagree on the share.
 	rateTolerance = 4
 	// Two clocks drift apart by less than the elapsed time over driftDivisor.
@@ -51,11 +53,16 @@ type laneView struct {
 	heardAt, heartbeat time.Duration
 	// clockOffset is the lowest difference between a batch's arrival and its SealedAt, and lag the last one's excess.
 	clockOffset, lag time.Duration
+	// unproven holds the batches of the last echoLifetime that are not known to be replicated, oldest first.
+	unproven []unprovenBatch
 	// excessBytes is what the lane has sealed beyond rateTolerance.
 	excessBytes int
 	// outstandingBytes have been submitted by this node, which prefers other lanes until avoidedUntil.
 	outstandingBytes int
 	avoidedUntil     time.Duration
+	// lateDigest is that of a submission whose reply has timed out, or zero. The reply was due at lateReplyDueAt.
+	lateDigest     chain.Hash
+	lateReplyDueAt time.Duration
 }
 
 func computeHeartbeat(header batchHeader, entries []Entry) time.Duration {
@@ -78,7 +85,7 @@ type laneTable struct {
 	// isPaused is set while the node is behind.
 	isPaused     bool
 	provenHeight int64
-	thinUntil    time.Duration
+	recoveredAt  time.Duration
 }
 
 func (t *laneTable) findView(lane batch.LaneID) *laneView {
@@ -111,6 +118,9 @@ func (t *laneTable) listOpenLanes() (views []*laneView) {
 // considerLane follows another node's lane if it has room for it, or can drop an ended or worse one.
 func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 	lane := descriptor.Lane
+	if t.capacity.hasCommit() && len(t.views) == 0 && !t.isPaused {
+		t.updatePause() // A lane starts with a backlog, which a node that is behind would discard.
+	}
 	if !t.capacity.hasCommit() || t.isPaused || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
 		return nil
 	}
@@ -191,11 +201,13 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 
 func (t *laneTable) updatePause() {
 	blockCount := max(t.sites.estimatePeerHeight(), t.provenHeight) - t.capacity.commit.Height
-	t.isPaused = blockCount > maxCatchUpLag || blockCount > 1 && (t.isPaused || t.mesh.IsDownlinkFull())
+	t.isPaused = blockCount > maxCatchUpLag || blockCount > maxJoinLag && len(t.views) == 0
 	if t.isPaused {
+		period := recoveryPeriod
 		if t.mesh.IsDownlinkFull() {
-			t.thinUntil = t.mesh.Now() + thinPeriod
+			period = thinPeriod
 		}
+		t.recoveredAt = max(t.recoveredAt, t.mesh.Now()+period)
 		for _, view := range t.views {
 			t.transport.DropLane(view.Lane)
 		}
@@ -212,16 +224,6 @@ func (t *laneTable) expireLanes() {
 			t.dropLane(view.Lane)
 		}
 	}
-}
-
-// measureLag returns how much later than at best the median lane arrives. It grows with a queue at any link or core.
-func (t *laneTable) measureLag() time.Duration {
-	lags := []time.Duration{0}
-	for _, view := range t.listOpenLanes() {
-		lags = append(lags, view.lag)
-	}
-	slices.Sort(lags)
-	return lags[(len(lags)-1)/2]
 }
 
 // recordBatch returns an error if the lane exceeds its rate by more than an honest owner can.

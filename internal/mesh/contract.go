@@ -36,6 +36,7 @@ const (
 	ProtocolRouting
 	ProtocolPool
 	ProtocolIdentities
+	ProtocolExtensions
 	protocolCount
 )
 

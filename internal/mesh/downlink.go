@@ -60,7 +60,7 @@ func (m *Mesh) updateDownlink() {
 	for _, peer := range m.peers {
 		if peer.IsUsable() && peer.transit.isCurrent {
 			sampleCount++
-			if peer.transit.queueDelay >= m.Self.ScaleDuration(fullQueueDelay) {
+			if peer.transit.queueDelay >= fullQueueDelay+m.GetSchedulingDelay() {
 				queuedCount++
 			}
 		}

@@ -56,6 +56,17 @@ func TestQueueAtSendersOrOwnCoreIsNoFullDownlink(t *testing.T) {
 	require.False(t, network.RunUntil(2*time.Second, hub.Mesh.IsDownlinkFull))
 }
 
+func TestSchedulingDelayFollowsLateTimers(t *testing.T) {
+	node := mesh.New(mesh.Self{}, nil, nil)
+	node.NewTimer(func() {}).Reset(time.Second)
+	node.Flush()
+	node.SetTime(1400 * time.Millisecond)
+	require.Equal(t, 400*time.Millisecond, node.GetSchedulingDelay())
+	node.Flush()
+	node.SetTime(10 * time.Second)
+	require.Less(t, node.GetSchedulingDelay(), 2*time.Millisecond)
+}
+
 func TestLongerRouteIsNoLastingQueue(t *testing.T) {
 	network, hub, peers := connectStar()
 	hub.DownlinkRate = 0

@@ -9,6 +9,11 @@ import (
 	"golang.org/x/time/rate"
 )
 
+const (
+	maxSchedulingDelay = time.Second
+	schedulingHalfLife = time.Second
+)
+
 // Mesh is one node's state. Its driver calls SetTime, then any number of events, and then Flush.
 type Mesh struct {
 	Services
@@ -18,6 +23,8 @@ type Mesh struct {
 	Random *rand.Rand
 	// IsWithheld is nil, except at a misbehaving node of a test network. Send gives it the first part of each message.
 	IsWithheld func(protocol ProtocolID, header []byte) bool
+	// BeforeFlush is nil, or adds messages to a packet that is about to leave.
+	BeforeFlush func(to *Peer)
 
 	driver    Driver
 	now       time.Duration
@@ -29,6 +36,8 @@ type Mesh struct {
 	statusInterval time.Duration
 	// uplinkFreeAt is when all packets will have left at Self.UplinkRate. downlinkFullUntil ends IsDownlinkFull.
 	uplinkFreeAt, downlinkFullUntil time.Duration
+	// deadline is the last result of Flush. The driver was late for one by schedulingDelay at delayedAt.
+	deadline, schedulingDelay, delayedAt time.Duration
 	// statusBuffer and sectionBuffer are reused by each status.
 	statusBuffer, sectionBuffer []byte
 }
@@ -37,7 +46,7 @@ type Mesh struct {
 func New(self Self, driver Driver, random *rand.Rand) *Mesh {
 	return &Mesh{
 		Services: driver, Self: self, Random: random, driver: driver,
-		peersByID: map[NodeID]*Peer{}, statusInterval: DefaultStatusInterval,
+		peersByID: map[NodeID]*Peer{}, statusInterval: DefaultStatusInterval, deadline: Never,
 	}
 }
 
@@ -82,7 +91,15 @@ func (m *Mesh) SetTime(now time.Duration) {
 	if now < m.now {
 		panic(fmt.Sprintf("time %v precedes %v", now, m.now))
 	}
-	m.now = now
+	if m.now = now; now-m.deadline > m.GetSchedulingDelay() {
+		m.schedulingDelay, m.delayedAt = min(now-m.deadline, maxSchedulingDelay), now
+	}
+}
+
+// GetSchedulingDelay returns the decaying maximum by which timers have fired late. Packets wait for the processor as
+// long, and on a shared host at their senders too, so such a delay shows no queue of a link.
+func (m *Mesh) GetSchedulingDelay() time.Duration {
+	return m.schedulingDelay >> ((m.now - m.delayedAt) / schedulingHalfLife)
 }
 
 // AddPeer is the driver's event for a new connection. It replaces an earlier one with the same ID.
@@ -124,5 +141,6 @@ func (m *Mesh) Flush() time.Duration {
 	if len(m.timers) > 0 {
 		deadline = min(deadline, m.timers[0].deadline)
 	}
+	m.deadline = deadline
 	return deadline
 }

@@ -98,16 +98,32 @@ func TestUrgentMessageOvertakesQueuedData(t *testing.T) {
 	}
 }
 
-func TestBulkWindowShrinksWhileDataQueues(t *testing.T) {
+func TestBulkWindowFollowsAcknowledgedRate(t *testing.T) {
 	network, sender, receiver := connectPair()
-	sender.Call(func() { sender.sendMessage(0, 64<<10) })
-	if network.RunUntil(2*time.Second, func() bool { return !sender.peer.HasBulkWindow() }) {
-		t.Fatal("a peer that acknowledges promptly has no bulk window")
+	fillWindow := func() (byteCount int) {
+		sender.Call(func() {
+			for ; sender.peer.HasBulkWindow(); byteCount += 8 << 10 {
+				sender.sendMessage(0, 8<<10)
+			}
+		})
+		return byteCount
 	}
+	firstBytes := fillWindow()
+	for range 6 {
+		if !network.RunUntil(roundTrip+50*time.Millisecond, sender.peer.HasBulkWindow) {
+			t.Fatal("the acknowledgement of a full window waits for a status")
+		}
+		fillWindow()
+	}
+	network.Run(roundTrip + 50*time.Millisecond)
+	if grownBytes := fillWindow(); firstBytes > 32<<10 || grownBytes < mesh.WindowBytes {
+		t.Fatalf("window grew from %d to %d bytes, expected from 32 KiB to %d", firstBytes, grownBytes, mesh.WindowBytes)
+	}
+	network.Run(6 * time.Second)
 	receiver.SetSilent(true)
-	sender.Call(func() { sender.sendMessage(0, 64<<10) })
-	if network.Run(2 * time.Second); sender.peer.HasBulkWindow() || !sender.peer.HasWindow() {
-		t.Fatal("expected only the bulk window to be closed after 2 s without an acknowledgement")
+	idleBytes := fillWindow()
+	if network.Run(2 * time.Second); idleBytes > 2*firstBytes || sender.peer.HasBulkWindow() || !sender.peer.HasWindow() {
+		t.Fatalf("window is %d bytes after an idle period, expected a small one that stays closed, alone", idleBytes)
 	}
 	if receiver.SetSilent(false); !network.RunUntil(time.Second, sender.peer.HasBulkWindow) {
 		t.Fatal("the bulk window stays closed after the acknowledgement")

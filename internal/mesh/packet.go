@@ -8,14 +8,16 @@ import (
 	"time"
 )
 
-// A packet is the number of newly acknowledged bytes (4 bytes, big-endian), followed by frames. A frame is a
-// ProtocolID (1 byte), a uvarint length and a message.
+// A packet is the number of newly acknowledged bytes plus any reportFlag (4 bytes, big-endian), followed by frames. A
+// frame is a ProtocolID (1 byte), a uvarint length and a message.
 const (
 	packetHeaderBytes = 4
 	// outboxSlackBytes is spare capacity, so that a status rarely moves the packet that it joins.
 	outboxSlackBytes = 256
-	// reportThresholdBytes is the number of received bytes that are acknowledged without waiting for another packet.
-	reportThresholdBytes = WindowBytes / 4
+	// reportFlag is set once half of the bulk window is used. The receiver then acknowledges without waiting for another
+	// packet, if it has received minReportBytes.
+	reportFlag     = 1 << 31
+	minReportBytes = minWindowBytes / 4
 )
 
 var errTruncated = errors.New("truncated mesh packet")
@@ -99,17 +101,21 @@ func (m *Mesh) flushPeer(to *Peer) {
 	if to.statusAt-maxAdvance <= m.now || len(to.outbox)+len(to.urgentOutbox) == 0 {
 		m.queueStatus(to)
 	}
+	if m.BeforeFlush != nil {
+		m.BeforeFlush(to)
+	}
 	m.sendPacket(to, to.urgentOutbox, true)
 	m.sendPacket(to, to.outbox, false)
 	to.outbox, to.urgentOutbox, to.flushAt = nil, nil, Never
-	if to.probeBytes == 0 {
-		to.probeBytes, to.probedAt = to.unacknowledgedBytes, m.now
-	}
 }
 
 func (m *Mesh) sendPacket(to *Peer, packet []byte, isUrgent bool) {
 	if len(packet) > 0 {
-		binary.BigEndian.PutUint32(packet, uint32(to.unreportedBytes))
+		header := uint32(to.unreportedBytes)
+		if 2*to.unacknowledgedBytes >= to.getBulkWindowBytes() {
+			header |= reportFlag
+		}
+		binary.BigEndian.PutUint32(packet, header)
 		to.unreportedBytes = 0
 		m.uplinkFreeAt = max(m.uplinkFreeAt, m.now) + time.Duration(float64(len(packet))/m.Self.UplinkRate*1e9)
 		m.driver.SendPacket(to.ID, packet, isUrgent)
@@ -129,7 +135,8 @@ func (m *Mesh) dispatchPacket(from *Peer, packet []byte) error {
 	if len(packet) <= packetHeaderBytes {
 		return errTruncated
 	}
-	acknowledgedBytes := int(binary.BigEndian.Uint32(packet))
+	header := binary.BigEndian.Uint32(packet)
+	acknowledgedBytes := int(header &^ reportFlag)
 	if acknowledgedBytes > from.unacknowledgedBytes {
 		return fmt.Errorf("packet acknowledges %d bytes of %d", acknowledgedBytes, from.unacknowledgedBytes)
 	}
@@ -153,7 +160,7 @@ func (m *Mesh) dispatchPacket(from *Peer, packet []byte) error {
 		}
 		frames = remainder
 	}
-	if from.unreportedBytes >= reportThresholdBytes {
+	if header&reportFlag != 0 && from.unreportedBytes >= minReportBytes {
 		from.flushAt = m.now
 	}
 	hadWindow, hadBulkWindow := from.HasWindow(), from.HasBulkWindow()

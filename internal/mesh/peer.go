@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,10 +19,10 @@ const (
 	// disconnected. The burst covers what a correct peer has queued during a cut that the connection survives.
 	MaxFramesPerSecond = 2000
 	MaxFrameBurst      = 20_000
-	// Data that waits for maxQueueDelay on its way to a peer, beyond the round trip and the peer's status interval,
-	// lowers the window of HasBulkWindow to minWindowBytes.
-	maxQueueDelay  = 500 * time.Millisecond
-	minWindowBytes = 16 << 10
+	// The window of HasBulkWindow is minWindowBytes, plus what the peer has acknowledged in about two round trips and
+	// maxQueueDelay.
+	minWindowBytes = 32 << 10
+	maxQueueDelay  = 750 * time.Millisecond
 	// maxSiteRoundTrip separates the peers in this node's site from the others.
 	maxSiteRoundTrip = 4 * time.Millisecond
 	// For settlingTime, RoundTrip can be the duration of a handshake, with up to maxHandshakeNoise of computation.
@@ -54,18 +55,19 @@ type Peer struct {
 	flushAt, statusAt    time.Duration
 	// These count the bytes of framed messages other than statuses.
 	unacknowledgedBytes, unreportedBytes int
-	// probeBytes are those that had been sent at probedAt, and are still unacknowledged. wasProbeLate is of the last
-	// probe that has ended.
-	probeBytes   int
-	probedAt     time.Duration
-	wasProbeLate bool
+	// recentBytes is the decaying sum of the acknowledged bytes, as of acknowledgedAt.
+	recentBytes    float64
+	acknowledgedAt time.Duration
 }
 
 // IsUsable reports whether the peer is connected, has sent a status, and has not been silent since.
 func (p *Peer) IsUsable() bool { return !p.isClosed && p.mesh.now < p.usableUntil }
 
-// IsInOtherSite reports whether the round trip is too long for one data center.
-func (p *Peer) IsInOtherSite() bool { return p.RoundTrip > maxSiteRoundTrip }
+// SpansSites reports whether roundTrip is too long for one data center.
+func SpansSites(roundTrip time.Duration) bool { return roundTrip > maxSiteRoundTrip }
+
+// IsInOtherSite reports whether RoundTrip spans sites.
+func (p *Peer) IsInOtherSite() bool { return SpansSites(p.RoundTrip) }
 
 // GetProvenRoundTrip returns RoundTrip, or zero while the first samples of a new connection can explain its length.
 func (p *Peer) GetProvenRoundTrip() time.Duration {
@@ -76,26 +78,23 @@ func (p *Peer) GetProvenRoundTrip() time.Duration {
 }
 
 // IsProvenRemote is IsInOtherSite for a caller that relies on a true result.
-func (p *Peer) IsProvenRemote() bool { return p.GetProvenRoundTrip() > maxSiteRoundTrip }
+func (p *Peer) IsProvenRemote() bool { return SpansSites(p.GetProvenRoundTrip()) }
 
 // HasWindow reports whether a cursor may send another message, of any size. Otherwise it waits for ResumeSending.
 func (p *Peer) HasWindow() bool { return !p.isClosed && p.unacknowledgedBytes < WindowBytes }
 
-// HasBulkWindow is HasWindow for a continuous stream. It is also false while data queues at the peer's link or core.
-// Full windows of all its peers would delay their statuses by many seconds, and hide from it that it is behind.
+// HasBulkWindow is HasWindow for a continuous stream, with a window that follows the rate of the connection. Written
+// bytes cannot be recalled, so full windows of all its peers would occupy a thin link for many seconds.
 func (p *Peer) HasBulkWindow() bool {
-	return p.HasWindow() && (p.unacknowledgedBytes < minWindowBytes || !p.wasProbeLate && !p.isProbeLate())
+	return !p.isClosed && p.unacknowledgedBytes < p.getBulkWindowBytes()
 }
 
-func (p *Peer) isProbeLate() bool {
-	return p.probeBytes > 0 && p.mesh.now-p.probedAt > p.RoundTrip+p.statusInterval+maxQueueDelay
-}
+func (p *Peer) getBulkWindowBytes() int { return min(minWindowBytes+int(p.recentBytes), WindowBytes) }
 
 func (p *Peer) acknowledgeBytes(byteCount int) {
-	if p.probeBytes > 0 && byteCount >= p.probeBytes {
-		p.wasProbeLate = p.isProbeLate()
-	}
-	p.unacknowledgedBytes, p.probeBytes = p.unacknowledgedBytes-byteCount, max(p.probeBytes-byteCount, 0)
+	period := 2*p.RoundTrip + p.mesh.Self.ScaleDuration(maxQueueDelay)
+	p.recentBytes = p.recentBytes*math.Exp(-float64(p.mesh.now-p.acknowledgedAt)/float64(period)) + float64(byteCount)
+	p.unacknowledgedBytes, p.acknowledgedAt = p.unacknowledgedBytes-byteCount, p.mesh.now
 }
 
 // GetUnacknowledgedBytes returns the size of the messages that the peer is not known to have handled. Every packet of

@@ -4,8 +4,8 @@ import (
 	"path/filepath"
 
 	"github.com/haltsafe/haltsafe/internal/catchup"
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/routing"
 )
 
 // openCatchup follows openNetwork.
@@ -18,8 +18,8 @@ func (n *node) openCatchup() error {
 		Host: n.host, Executor: n.executor, Store: n.store, Application: n.application, Logger: n.env.Logger,
 		Now: n.env.Now, Standby: n.config.Standby, TrustedProofPath: filepath.Join(n.home, "config", "trusted_block"),
 		Trusted:   execution.TrustedBlock{Height: n.config.Catchup.TrustedHeight, Hash: trustedHash},
-		MayCommit: n.mayCommit, HaltHeight: n.config.HaltHeight,
-		SendToValidator: func(to chain.Address, payload []byte) { n.network.SendToValidator(catchupTopic, to, payload) },
+		MayCommit: n.mayCommit, HaltHeight: n.config.HaltHeight, RunInBackground: n.env.RunInBackground,
+		SendToValidator: n.network.NewSender(catchupTopic), GetLoad: n.network.GetLoad, Assembler: n.network,
 	}
 	catchupConfig.ExpectsPeers = len(n.config.P2P.Seeds)+len(n.config.P2P.PersistentPeers) > 0
 	if err := n.configureInitialTrust(&catchupConfig); err != nil {
@@ -32,6 +32,8 @@ func (n *node) openCatchup() error {
 		catchupConfig.MaxBacklogBytes = catchup.DefaultMaxBacklogBytes
 	}
 	n.syncer = catchup.New(catchupConfig)
-	n.network.RegisterTopic(catchupTopic, n.syncer.HandleRoutedMessage)
+	n.network.RegisterReceiver(catchupTopic, func(message routing.Message) error {
+		return n.syncer.HandleRoutedMessage(message.From, message.Payload)
+	})
 	return nil
 }

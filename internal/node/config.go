@@ -8,8 +8,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
-	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc"
 )
 
@@ -26,11 +26,11 @@ type Config struct {
 	ProxyApp   string `toml:"proxy_app" comment:"tcp:// or unix:// address of an external ABCI application. Empty runs the built-in one."`
 	HaltHeight int64  `toml:"halt_height" comment:"The last height to commit, for a coordinated upgrade. 0 means none."`
 
-	P2P     p2p.Config     `toml:"p2p"`
-	RPC     RPCConfig      `toml:"rpc"`
-	Mempool mempool.Config `toml:"mempool"`
-	Storage StorageConfig  `toml:"storage"`
-	Catchup CatchupConfig  `toml:"catchup"`
+	P2P     p2p.Config    `toml:"p2p"`
+	RPC     RPCConfig     `toml:"rpc"`
+	Mempool pool.Config   `toml:"mempool"`
+	Storage StorageConfig `toml:"storage"`
+	Catchup CatchupConfig `toml:"catchup"`
 }
 
 // RPCConfig is the address and the limits of the RPC server.
@@ -58,7 +58,7 @@ func DefaultConfig() Config {
 		Moniker: "node",
 		P2P:     p2p.DefaultConfig(),
 		RPC:     RPCConfig{Listen: "127.0.0.1:26657", Config: rpc.DefaultConfig()},
-		Mempool: mempool.DefaultConfig(),
+		Mempool: pool.DefaultConfig(),
 		Storage: StorageConfig{RetainBlocks: 3600, CheckpointInterval: app.DefaultCheckpointInterval},
 	}
 }

@@ -43,7 +43,6 @@ func (n *node) applyDecision() {
 		return
 	}
 	n.height.applying = true
-	n.pool.ObserveDecision(commit.Height)
 	n.startTask(func() error {
 		if held.block == nil {
 			return fmt.Errorf(
@@ -57,4 +56,16 @@ func (n *node) applyDecision() {
 			execution.Decision{Block: held.block, ID: held.id, Encoded: held.encoded, Commit: commit},
 		)
 	})
+}
+
+// waitAfterRefusedBlock keeps the node serving RPC and its peers until the application ends, which stops the node.
+func (n *node) waitAfterRefusedBlock(decision execution.Decision, err error) {
+	n.env.Logger.Error("waiting for an upgrade or restart of the application", "height", decision.Commit.Height,
+		"error", err)
+	n.rpc.NotifyRefusedBlock(decision.Block, decision.Commit)
+	n.runLocked(func() {
+		n.hasRefusedBlock = true
+		n.enqueueTick()
+	})
+	<-n.ctx.Done()
 }

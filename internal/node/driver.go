@@ -8,7 +8,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/pool"
@@ -19,24 +18,17 @@ import (
 type heightState struct {
 	// View is what the signer session is told. Its State is the state after the previous height.
 	protocol.View
-	blockSizeLimit int64
-	reapLimit      int64
-	startTime      time.Duration
 
 	blocks map[chain.BlockID]*candidate
 	// decision is set once the commit is seen and confirmed; applying, once its block has gone to the executor.
 	decision *chain.VoteGroup
 	applying bool
-	// hasBuilt is set once this node has started to build a block.
-	hasBuilt bool
 }
 
 func (h *heightState) getNumber() int64 { return h.State.Height + 1 }
 
 func (n *node) startConsensus() {
-	config := consensus.Config{
-		Keys: n.listKeys(), Timeouts: consensus.DefaultTimeouts(), SeesAllPrecommits: n.mesh != nil,
-	}
+	config := consensus.Config{Keys: n.listKeys(), Timeouts: consensus.DefaultTimeouts()}
 	if n.config.Standby {
 		config.Role = consensus.RoleStandby
 	}
@@ -63,7 +55,8 @@ func (n *node) startConsensus() {
 // it or the height ends. Without them the signer gets no proof of the height, which a halted chain may need.
 func (n *node) completeView(view protocol.View) {
 	height := view.State.Height
-	for height > 0 && (view.LastBlock == nil || view.PreviousState == nil) && platform.Sleep(n.ctx, time.Second) {
+	for !view.State.IsGenesis() && (view.LastBlock == nil || view.PreviousState == nil) &&
+		platform.Sleep(n.ctx, time.Second) {
 		if view = n.loadView(); view.State.Height != height {
 			return
 		}
@@ -108,6 +101,7 @@ func (n *node) runLocked(action func()) {
 		for _, effect := range n.driver.Handle(platform.ReadBootClock(), n.queue[index]) {
 			n.runEffect(effect)
 		}
+		n.notifyConsensusSubscribers(n.queue[index])
 	}
 	clear(n.queue)
 	n.queue = n.queue[:0]
@@ -144,8 +138,10 @@ func (n *node) runEffect(effect core.Effect) {
 		n.timer.Reset(effect.At - platform.ReadBootClock())
 	case consensus.Sign:
 		n.requestSignatures(effect.Requests)
+		n.extendPrecommits(effect.Requests)
 	case consensus.PublishVotes:
 		n.network.PublishVotes(effect.Group)
+		n.notifyConsensusSubscribers(consensus.Votes(effect))
 		n.prepareBlock(effect.Group.Message)
 	case consensus.BuildBlock:
 		n.buildBlock(effect)
@@ -163,11 +159,7 @@ func (n *node) runEffect(effect core.Effect) {
 		n.signing.isHaltReported = effect.IsHalted
 		n.publishView()
 	case core.SetOwnStatements:
-		if n.mesh != nil {
-			n.mesh.SetOwnStatements(effect.Statements)
-		} else {
-			n.gossip.SetOwnStatement(gossip.Statement(effect.Statements[0])) // On this path the node's key never changes.
-		}
+		n.network.SetOwnStatements(effect.Statements)
 	case core.SetStatementDemand:
 		n.network.SetStatementDemand(effect.IsActive)
 	case core.ScheduleTick:
@@ -219,13 +211,7 @@ func (n *node) startLatestHeight() {
 	if state == n.height.State {
 		return
 	}
-	last := n.measureBlock(state.LastBlockID)
-	sizeLimit := computeBlockSizeLimit(state.Params, n.height.blockSizeLimit, last)
-	n.height = heightState{
-		View: view, blockSizeLimit: sizeLimit,
-		reapLimit: computeReapLimit(state.Params, sizeLimit, last, n.config.ProxyApp != ""),
-		startTime: platform.ReadBootClock(), blocks: map[chain.BlockID]*candidate{},
-	}
+	n.height = heightState{View: view, blocks: map[chain.BlockID]*candidate{}}
 	if n.isHaltHeight(state.Height) {
 		n.env.Logger.Warn("stopped at halt_height; RPC stays available", "height", state.Height)
 	}
@@ -233,6 +219,7 @@ func (n *node) startLatestHeight() {
 		n.network.ObserveCommits(state, view.LastCommit, view.RecordedCommit)
 	}
 	n.network.SetState(state, view.LastCommit)
+	n.restoreExtensions()
 	n.enqueueEvent(core.StartHeight{
 		State: state, LastCommit: view.LastCommit, RecordedCommit: view.RecordedCommit, Condition: n.readCondition(),
 	})

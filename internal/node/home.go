@@ -11,6 +11,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
+var errInitialHeight = errors.New("genesis has an initial_height above 1, which needs an external application")
+
 // ConfigPath returns the path of node.toml in home.
 func ConfigPath(home string) string { return filepath.Join(home, "config", "node.toml") }
 
@@ -31,6 +33,9 @@ func Init(home string, config Config, key p2p.Key, genesis *chain.Genesis) error
 	if genesis != nil {
 		if len(genesis.Validators) == 0 && config.ProxyApp == "" {
 			return errors.New("genesis has no validators, which only an external application can supply")
+		}
+		if genesis.InitialHeight > 1 && config.ProxyApp == "" {
+			return errInitialHeight
 		}
 		if err := WriteGenesis(GenesisPath(home), genesis); err != nil {
 			return err

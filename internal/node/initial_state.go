@@ -50,7 +50,7 @@ func (n *node) loadInitialState(genesisHash chain.Hash) (*chain.State, error) {
 func (n *node) restoreInitialState(genesisHash chain.Hash) error {
 	assumed, err := n.genesis.NewState()
 	if head := n.store.Head().State; err != nil ||
-		head != nil && (head.Height > 0 || head.Validators.Hash() != assumed.Validators.Hash()) {
+		head != nil && (!head.IsGenesis() || head.Validators.Hash() != assumed.Validators.Hash()) {
 		return err
 	}
 	state, err := n.loadInitialState(genesisHash)
@@ -89,7 +89,7 @@ func (n *node) obtainInitialState() (*chain.State, error) {
 	if keptErr != nil {
 		kept = assumed
 	}
-	stored, storedErr := n.store.LoadState(0)
+	stored, storedErr := n.store.LoadState(assumed.Height)
 	isSupplied := storedErr == nil && stored.Validators.Hash() != assumed.Validators.Hash()
 	if !isSupplied || stored.Validators.Hash() == kept.Validators.Hash() {
 		return kept, nil

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 )
 
-// maxKeyCount is the most keys that a node serves on the mesh. The relays' protocol has one key per node.
+// maxKeyCount is the most keys that a node serves.
 const maxKeyCount = 1024
 
 // ownKey is what the node tracks about one of its keys.
@@ -25,23 +24,13 @@ type ownKey struct {
 	missedBlockCount uint64
 }
 
-func (n *node) isMesh() bool { return isMeshDefault || n.hooks.IsMesh }
-
 // openSigner succeeds without a credential: the node then only follows the chain.
 func (n *node) openSigner() (err error) {
-	options := client.MultiplexerOptions{
-		Standby: n.config.Standby, ChainID: n.genesis.ChainID, MaxKeyCount: 1,
-		HasFixedKeys: !n.isMesh(), // On the relays, peers know the node by the key with which it has started.
-		Deliver:      n.handleSignerOutput, Hooks: n.hooks.Signer,
+	n.signer, err = client.NewMultiplexer(n.home, n.env, client.MultiplexerOptions{
+		Standby: n.config.Standby, ChainID: n.genesis.ChainID, MaxKeyCount: maxKeyCount,
+		Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer,
 		Links: proofenc.LinkSource{LoadAfter: n.loadLinkAfter, LoadRetained: n.loadRetainedLink},
-	}
-	if n.isMesh() {
-		options.MaxKeyCount = maxKeyCount
-	}
-	n.signer, err = client.NewMultiplexer(n.home, n.env, options)
-	if errors.Is(err, client.ErrTooManyKeys) && !n.isMesh() {
-		return fmt.Errorf("%w; a node with several keys needs a build with `-tags mesh`", err)
-	}
+	})
 	if err == nil {
 		n.setKeys(n.signer.ListKeys())
 	}
@@ -103,9 +92,6 @@ func (n *node) setEndorsements(endorsements []*chain.Endorsement) {
 
 // reloadKeys follows a change of the credentials.
 func (n *node) reloadKeys() {
-	if !n.isMesh() {
-		return
-	}
 	keys := n.signer.ListKeys()
 	endorsements, err := n.listEndorsements(chain.PublicKey(n.host.ID()))
 	if err = errors.Join(err, n.announceEndorsements(endorsements)); err != nil {
@@ -122,14 +108,6 @@ func (n *node) reloadKeys() {
 
 // announceEndorsements tells the mesh which validators this node belongs to.
 func (n *node) announceEndorsements(endorsements []*chain.Endorsement) error {
-	n.mesh.SetEndorsements(endorsements)
+	n.network.SetEndorsements(endorsements)
 	return n.host.SetEndorsements(endorsements)
 }
-
-// singleKeyProbe is the gossip.SignerProbe of a node with one key.
-type singleKeyProbe struct {
-	*client.Multiplexer
-	key chain.PublicKey
-}
-
-func (p singleKeyProbe) GetAnswerAge() time.Duration { return p.GetCondition(p.key).AnswerAge }

@@ -1,51 +1,55 @@
 package node
 
 import (
-	"context"
+	"path/filepath"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/node/meshnet"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/routing"
 )
 
-// network is a data path: meshnet.Network or gossip.Gossip. Its methods are safe for concurrent use, do no I/O, and
-// never call the node on the caller's stack.
-type network interface {
-	Run(ctx context.Context) error
-	// SetState moves to the height after state. lastCommit is nil at genesis.
-	SetState(state *chain.State, lastCommit *chain.VoteGroup)
-	// SetRound records that consensus has entered round at the current height.
-	SetRound(round int32)
-	// SetAppliedHeight follows each applied block. Catch-up passes heights without a SetState.
-	SetAppliedHeight(height int64)
-
-	voteNetwork
-	blockNetwork
-	statementNetwork
-	routedNetwork
+func (n *node) openNetwork() error {
+	key, err := p2p.LoadKey(KeyPath(n.home))
+	if err != nil {
+		return err
+	}
+	state := n.executor.State()
+	endorsements, err := n.listEndorsements(chain.PublicKey(key.ID()))
+	if err != nil {
+		return err
+	}
+	n.setEndorsements(endorsements)
+	var endorsement *chain.Endorsement
+	if len(endorsements) > 0 {
+		endorsement = endorsements[0]
+	}
+	n.host, err = p2p.New(p2p.Options{
+		Config: n.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash,
+		AddressBookPath: filepath.Join(n.home, "data", "peers"),
+		Moniker:         n.config.Moniker, Endorsement: endorsement, Validators: state.Validators, Environment: n.env,
+	})
+	if err != nil {
+		return err
+	}
+	n.network = meshnet.New(n.host, meshnet.Options{
+		State: state, Handler: networkHandler{n}, Logger: n.env.Logger, IsWithheld: n.hooks.IsWithheld,
+		BlockHooks: n.hooks.Blocks,
+		Statements: meshnet.StatementOptions{
+			GetAnswerAges: n.getAnswerAges, RequestAnswers: n.signer.RequestAnswers,
+			ClaimsAllReachable: n.hooks.ClaimsAllReachable,
+		},
+	})
+	n.network.RegisterReceiver(routing.RecoveryTopic, networkHandler{n}.handleRecovery)
+	return n.announceEndorsements(endorsements)
 }
 
-type voteNetwork interface {
-	// PublishVotes spreads this node's own votes, or a certificate read back from its signer. They are trusted.
-	PublishVotes(group *chain.VoteGroup)
-	// GetCommit returns every known precommit for the decided block of the current or previous height, or nil. It can
-	// block, so the caller holds no lock.
-	GetCommit(height int64) *chain.VoteGroup
-}
-
-type blockNetwork interface {
-	// FetchBlock requests a block of the current height from peers until OnBlock delivers it.
-	FetchBlock(height int64, id chain.BlockID)
-}
-
-type statementNetwork interface {
-	SetStatementDemand(isActive bool)
-	ObserveCommits(state *chain.State, lastCommit, recorded *chain.VoteGroup)
-	GetReachable() chain.Bitmap
-	GetPreviousPollTime() time.Duration
-}
-
-type routedNetwork interface {
-	RegisterTopic(topic gossip.Topic, receive func(origin chain.Address, payload []byte) error)
-	SendToValidator(topic gossip.Topic, to chain.Address, payload []byte)
+// getAnswerAges returns the time within which the signer of each key has answered.
+func (n *node) getAnswerAges() map[chain.Address]time.Duration {
+	ages := map[chain.Address]time.Duration{}
+	for _, signer := range n.signer.ListConditions() {
+		ages[signer.Key.Address()] = signer.AnswerAge
+	}
+	return ages
 }

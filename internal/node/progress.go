@@ -30,7 +30,7 @@ func (n *node) waitForGenesisTime() bool {
 }
 
 func (n *node) getTimeUntilGenesis() time.Duration {
-	if n.executor.State().Height > 0 {
+	if !n.executor.State().IsGenesis() {
 		return 0
 	}
 	return n.genesis.Time.Sub(n.env.Now())
@@ -47,7 +47,9 @@ func (n *node) describeGenesisWait() string {
 
 // readCondition also tells the signer session whether the node is behind. It requires the mutex.
 func (n *node) readCondition() core.Condition {
-	condition := core.Condition{IsCatchingUp: n.syncer.IsCatchingUp(), OverloadDelay: n.env.Overload.GetDelay()}
+	condition := core.Condition{
+		IsCatchingUp: n.syncer.IsCatchingUp() || n.hasRefusedBlock, OverloadDelay: n.env.Overload.GetDelay(),
+	}
 	if condition.IsCatchingUp != n.isCatchingUp || n.isViewWithheld {
 		n.isCatchingUp = condition.IsCatchingUp
 		n.publishView()
@@ -120,16 +122,16 @@ func (n *node) getProgress() core.Status {
 	}
 	now := platform.ReadBootClock()
 	progress := n.driver.GetStatus(now)
+	if state := n.executor.State(); !state.IsGenesis() {
+		age := n.driver.EstimateCommitAge(now, n.env.Now(), state.LastBlockID)
+		progress = n.driver.ApplyCommitAge(now, progress, age)
+	}
 	// The driver learns of a catch-up only at its next tick, and never of one that cannot be verified
 	// because the validators that it knows have left.
 	if n.syncer.IsCatchingUp() || progress.MayBeIsolated && n.syncer.GetProblem() != "" {
 		progress.IsCatchingUp = true
 		progress.IsHalted = false
 		progress.MayLackBlock = false
-	}
-	if state := n.executor.State(); state.Height > 0 {
-		age := n.driver.EstimateCommitAge(now, n.env.Now(), state.LastBlockID)
-		progress = n.driver.ApplyCommitAge(now, progress, age)
 	}
 	return progress
 }

@@ -19,37 +19,43 @@ const (
 	overheadDivisor = 16
 )
 
-// reapTransactions returns the transactions of a new block on the mesh, and their hashes. Each timed-out round halves
-// their size.
+// reapTransactions returns the transactions of a new block, and their hashes. Each timed-out round halves their size.
 func (n *node) reapTransactions(params chain.Params, timedOutRoundCount int) ([][]byte, []chain.Hash) {
 	maxBytes := params.MaxBlockBytes
 	if n.config.ProxyApp == "" { // The pool selects by fee, which the executor would ignore in cutting an excess.
 		maxBytes -= maxBytes / overheadDivisor
 	}
-	return n.pool.(lanePool).Pool.Reap(max(minProposalBytes, min(maxBytes>>timedOutRoundCount, n.mesh.GetBlockLimit())))
+	return n.pool.Reap(max(minProposalBytes, min(maxBytes>>timedOutRoundCount, n.network.GetBlockLimit())))
+}
+
+// truncateAfterTimeouts halves transactions, down to one, for each timed-out round but the first, which an absent
+// proposer explains. An external application may need any time per transaction, so no limit on bytes is low enough.
+func truncateAfterTimeouts(transactions [][]byte, timedOutRoundCount int) [][]byte {
+	count := max(1, len(transactions)>>max(0, timedOutRoundCount-1))
+	return transactions[:min(count, len(transactions))]
 }
 
 func (n *node) buildBlock(request consensus.BuildBlock) {
 	height, state, decidedCommit := n.height.getNumber(), n.height.State, n.height.LastCommit
-	sizeLimit := n.height.reapLimit
-	if request.TimedOutRoundCount > 0 {
-		sizeLimit = n.height.blockSizeLimit // The application may be too slow for reapLimit.
-	}
-	n.height.hasBuilt = true
 	startTime := platform.ReadBootClock()
 	n.startTask(func() error {
 		input := execution.BuildRequest{Height: height, Proposer: request.Proposer}
-		if n.mesh != nil {
-			input.Transactions, input.TransactionHashes = n.reapTransactions(state.Params, request.TimedOutRoundCount)
-		} else {
-			input.Transactions = n.takeTransactions(state.LastBlockID, sizeLimit)
-		}
+		input.Transactions, input.TransactionHashes = n.reapTransactions(state.Params, request.TimedOutRoundCount)
 		if n.config.ProxyApp != "" {
 			input.Transactions = truncateAfterTimeouts(input.Transactions, request.TimedOutRoundCount)
 		}
 		// The pool may have taken long, so the commit and the time come last.
 		if input.LastCommit = n.network.GetCommit(height - 1); input.LastCommit == nil {
 			input.LastCommit = decidedCommit
+		}
+		if decidedCommit != nil && state.Params.HasVoteExtensions(state.Height) {
+			err := n.addLastExtensions(&input, state.LastValidators, decidedCommit, request.Round)
+			if errors.Is(err, errMissingExtensions) {
+				n.env.Logger.Warn("cannot propose", "height", height, "round", request.Round, "error", err)
+				return nil
+			} else if err != nil {
+				return err
+			}
 		}
 		if input.Now = n.env.Now(); request.UseEarliestTime {
 			input.Now = time.Unix(0, 0)
@@ -89,11 +95,7 @@ func (n *node) buildCandidate(rules chain.RulesVersion, input execution.BuildReq
 	if built.encoded, err = block.Encode(); err != nil {
 		return nil, err
 	}
-	if n.mesh != nil {
-		built.id, built.manifest = parts.ComputeID(rules, block, built.encoded)
-	} else {
-		n.splitCandidate(built)
-	}
+	built.id, built.manifest = parts.ComputeID(rules, block, built.encoded)
 	// ABCI gives the proposer's application ProcessProposal too. The built-in one accepts its own blocks.
 	if n.config.ProxyApp != "" {
 		err = n.executor.ValidateBlock(n.ctx, block, built.id, len(built.encoded), input.LastCommit)
@@ -106,10 +108,6 @@ func (n *node) buildCandidate(rules chain.RulesVersion, input execution.BuildReq
 
 func (n *node) publishProposal(signed chain.SignedMessage) {
 	held, validators := n.height.blocks[signed.Block], n.height.State.Validators
-	if n.mesh == nil {
-		n.publishChunks(signed, held)
-		return
-	}
 	proposer := validators.At(validators.ProposerAt(signed.Round)).Address
 	proposal := recipe.Proposal{SignedMessage: signed, Endorsement: n.endorsements[proposer]}
 	if proposal.Endorsement == nil {
@@ -120,7 +118,6 @@ func (n *node) publishProposal(signed chain.SignedMessage) {
 		proposal.Content = &recipe.Content{
 			Block: held.block, Encoded: held.encoded, Manifest: held.manifest, TransactionHashes: held.transactionHashes,
 		}
-		n.pool.ObserveProposal(proposer, held.block.Transactions)
 	}
-	n.mesh.PublishProposal(proposal)
+	n.network.PublishProposal(proposal)
 }

@@ -14,16 +14,9 @@ import (
 
 func (n *node) openMonitor() {
 	n.monitor = monitor.NewCollector(monitor.Config{
-		Send:     func(to chain.Address, payload []byte) { n.network.SendToValidator(monitorTopic, to, payload) },
-		ListKeys: n.listAddresses, BuildReports: n.buildReports,
+		Send: n.network.NewSender(monitorTopic), ListKeys: n.listAddresses, BuildReports: n.buildReports,
 	})
-	if n.mesh == nil {
-		n.network.RegisterTopic(monitorTopic, func(origin chain.Address, payload []byte) error {
-			return n.monitor.HandleMessage(origin, []chain.Address{origin}, payload)
-		})
-		return
-	}
-	n.mesh.RegisterReceiver(routing.Topic(monitorTopic), func(message routing.Message) error {
+	n.network.RegisterReceiver(monitorTopic, func(message routing.Message) error {
 		return n.monitor.HandleMessage(message.From, message.Origins, message.Payload)
 	})
 }

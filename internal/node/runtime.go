@@ -1,17 +1,15 @@
 package node
 
 import (
+	"context"
 	"os"
-	"runtime"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
-// minThreadCount leaves consensus a thread beside the RPC's only worker. The kernel preempts that worker at once,
-// whereas on a single thread each step of a vote waits for the Go scheduler's time slice of 10 ms.
-const minThreadCount = 2
-
 // ConfigureRuntime adapts the Go runtime to a process that runs nothing but a node. GOMAXPROCS overrides it.
-func ConfigureRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minThreadCount {
-		runtime.GOMAXPROCS(minThreadCount)
+func ConfigureRuntime(ctx context.Context) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		platform.AdaptThreadCount(ctx)
 	}
 }

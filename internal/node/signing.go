@@ -47,11 +47,10 @@ func (n *node) loadRetainedLink(height int64) *proofenc.Link {
 }
 
 func (n *node) requestSignatures(requests []consensus.KeyRequest) {
-	now, hasNilVote := platform.ReadBootClock(), false
+	now := platform.ReadBootClock()
 	batch := make([]client.Request, len(requests))
 	for index, request := range requests {
 		batch[index] = client.Request(request)
-		hasNilVote = hasNilVote || request.Message.Block.IsNil()
 		if key := n.signing.keys[request.Key]; key != nil {
 			if len(key.requestTimes) == maxOpenRequests {
 				clear(key.requestTimes)
@@ -61,15 +60,12 @@ func (n *node) requestSignatures(requests []consensus.KeyRequest) {
 		}
 	}
 	n.signer.Sign(batch...)
-	if hasNilVote {
-		n.pool.SuspectProposer()
-	}
 }
 
 // publishView tells the signer session where the chain stands. It requires the mutex.
 func (n *node) publishView() {
-	// A deferred InitChain may still replace the validator set, and with it the proof of height 1.
-	n.isViewWithheld = n.executor.GetMismatch() != nil && n.height.State.Height == 0
+	// A deferred InitChain may still replace the validator set, and with it the proof of the first height.
+	n.isViewWithheld = n.executor.GetMismatch() != nil && n.height.State.IsGenesis()
 	if n.isViewWithheld {
 		return
 	}
@@ -95,7 +91,10 @@ func (n *node) handleSignerOutput(output client.Output) {
 		if n.hooks.EditRecovery != nil {
 			recovery.Payload = n.hooks.EditRecovery(recovery.Payload)
 		}
-		n.sendRecovery(recovery)
+		n.network.SendMessage(routing.Message{
+			Topic: routing.RecoveryTopic, From: recovery.From, To: recovery.To, Payload: recovery.Payload,
+			IsVeto: recovery.IsVeto,
+		})
 	}
 	for _, claim := range output.Claims {
 		if err := n.executor.SubmitClaim(claim); err != nil {
@@ -111,6 +110,7 @@ func (n *node) handleSignerOutput(output client.Output) {
 			}
 			n.enqueueEvent(consensus.SignResults{Results: results})
 		}
+		n.publishExtensions(output.Extensions)
 		if len(output.Records) > 0 {
 			records := make([]consensus.KeyRecord, len(output.Records))
 			for index, record := range output.Records {
@@ -119,17 +119,6 @@ func (n *node) handleSignerOutput(output client.Output) {
 			n.enqueueTick()
 			n.enqueueEvent(consensus.SignerRecords{Records: records})
 		}
-	})
-}
-
-func (n *node) sendRecovery(recovery client.Recovery) {
-	if n.mesh == nil {
-		n.gossip.SendRecovery(recovery.To, recovery.Payload)
-		return
-	}
-	n.mesh.SendMessage(routing.Message{
-		Topic: routing.RecoveryTopic, From: recovery.From, To: recovery.To, Payload: recovery.Payload,
-		IsVeto: recovery.IsVeto,
 	})
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"encoding/binary"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/routing"
 )
@@ -24,20 +23,16 @@ func (n *node) announceSlowBuild(event consensus.BlockBuilt) {
 	proposer := validators.At(validators.ProposerAt(event.Round)).Address
 	n.startTask(func() error {
 		payload, err := binary.Append(nil, binary.BigEndian, slowBuildNotice{event.Height, event.Round})
-		if n.mesh != nil {
-			n.mesh.SendMessage(routing.Message{Topic: routing.Topic(slowBuildTopic), From: proposer, Payload: payload})
-		} else {
-			n.gossip.SendToValidator(slowBuildTopic, chain.Address{}, payload)
-		}
+		n.network.SendMessage(routing.Message{Topic: slowBuildTopic, From: proposer, Payload: payload})
 		return err
 	})
 }
 
-func (h gossipHandler) handleSlowBuild(origin chain.Address, payload []byte) error {
+func (h networkHandler) handleSlowBuild(message routing.Message) error {
 	var notice slowBuildNotice
-	if _, err := binary.Decode(payload, binary.BigEndian, &notice); err != nil {
+	if _, err := binary.Decode(message.Payload, binary.BigEndian, &notice); err != nil {
 		return err
 	}
-	h.dispatchEvent(consensus.SlowBuild{Height: notice.Height, Round: notice.Round, Proposer: origin})
+	h.dispatchEvent(consensus.SlowBuild{Height: notice.Height, Round: notice.Round, Proposer: message.From})
 	return nil
 }

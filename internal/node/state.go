@@ -34,6 +34,13 @@ func (n *node) openExecutor(config execution.Config) error {
 		return err
 	}
 	n.genesis = &summary.Genesis
+	config.GenesisHeight, config.HasPredecessor = n.genesis.GetInitialHeight()-1, n.genesis.Predecessor != nil
+	if config.GenesisHeight > 0 {
+		if n.config.ProxyApp == "" {
+			return errInitialHeight
+		}
+		n.config.Mempool.ReplayCheckHeight = max(n.config.Mempool.ReplayCheckHeight, n.genesis.InitialHeight)
+	}
 	config.Trusted.Height = n.config.Catchup.TrustedHeight
 	if config.Trusted.Hash, err = n.config.Catchup.parseTrustedHash(); err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/consensus"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/rpc"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/version"
@@ -34,6 +36,8 @@ func (n *node) newRPCBackend() rpc.Backend {
 		Logger:          n.env.Logger,
 		IndexFS:         n.env.FS,
 		IndexDirectory:  filepath.Join(n.home, "data", "event-index"),
+
+		EarlierHeadersDirectory: filepath.Join(n.home, "config", "headers"),
 	}
 }
 
@@ -55,7 +59,7 @@ func (n *node) getStatus() rpc.Status {
 	}
 	respondents, readySigners := n.listRespondents(status.State.Validators)
 	status.ReadySigners = readySigners
-	// Gossip omits validators that cannot vote, and in an overload it retains silent ones for tens of seconds.
+	// The network omits validators that cannot vote, and in an overload it retains silent ones for tens of seconds.
 	if status.IsHalted {
 		if !n.signing.isHaltReported { // A halt height is reported before the first poll.
 			respondents.Merge(status.Reachable)
@@ -116,4 +120,23 @@ func mergeReplicaStatus(replicas []rpc.ReplicaStatus, replica client.ReplicaStat
 		replicas[index] = added
 	}
 	return replicas
+}
+
+// notifyConsensusSubscribers follows each event that the driver has handled. It requires the mutex.
+func (n *node) notifyConsensusSubscribers(event core.Event) {
+	if !n.rpc.HasConsensusSubscribers() {
+		return
+	}
+	status := n.driver.GetConsensusStatus()
+	if status.Height != n.height.getNumber() {
+		return
+	}
+	position := rpc.ConsensusPosition{
+		State: n.height.State, Round: status.Round, Step: status.Step, Decided: status.Decided,
+	}
+	if held := n.height.blocks[status.Proposal]; held != nil && held.block != nil {
+		position.CompleteProposal = status.Proposal
+	}
+	votes, _ := event.(consensus.Votes)
+	n.rpc.NotifyConsensus(position, votes.Group)
 }

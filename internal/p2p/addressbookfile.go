@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 const (
@@ -47,21 +48,6 @@ func (f *addressBookFile) readRecords() (*p2ppb.AddressBookFile, error) {
 	return &stored, nil
 }
 
-// verifyStoredRecords verifies no endorsement. The node did so before it stored them, and a record's signature covers
-// it.
-func (h *Host) verifyStoredRecords(stored []*p2ppb.AddressRecord) ([]*verifiedRecord, error) {
-	for _, record := range stored {
-		if decoded, _, err := decodeRecord(record); err == nil {
-			h.cacheEndorsement(decoded)
-		}
-	}
-	records, err := h.verifyRecords(stored)
-	if err != nil {
-		h.verifiedEndorsements.Purge()
-	}
-	return records, err
-}
-
 // writeRecords does not sync the directory: the previous version of the file is as useful as the new one.
 func (f *addressBookFile) writeRecords(stored *p2ppb.AddressBookFile) error {
 	stored.Version = addressBookVersion
@@ -69,17 +55,11 @@ func (f *addressBookFile) writeRecords(stored *p2ppb.AddressBookFile) error {
 	if bytes.Equal(content, f.content) {
 		return nil
 	}
-	temporaryPath := f.path + ".tmp"
-	file, err := f.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(bytes.Clone(content)) // A vfs.File may modify its argument.
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := durable.ReplaceFile(f.fileSystem, f.path+".tmp", f.path, bytes.Clone(content)); err != nil {
 		return err
 	}
 	f.content = content
-	return f.fileSystem.Rename(temporaryPath, f.path)
+	return nil
 }
 
 // loadAddressBook leaves an unreadable file as it is, and continues with the seeds.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
@@ -54,30 +53,21 @@ func (h *Host) admit(conn *connection) bool {
 		existing.close(errReplaced)
 		h.notifyObservers(existing, false)
 	}
-	h.topology.addPeer(conn)
 	h.notifyObservers(conn, true)
 	return true
 }
 
 // checkAdmission returns why conn is refused, or else a connection that must make room for it, if any.
 func (h *Host) checkAdmission(conn, existing *connection) (evicted *connection, refusal error) {
-	if bannedAt, isBanned := h.bans.Peek(conn.ID); isBanned && time.Since(bannedAt) < h.limits.banDuration {
-		return nil, fmt.Errorf("node sent invalid data less than %v ago", h.limits.banDuration)
+	if bannedAt, isBanned := h.bans.Peek(conn.ID); isBanned && time.Since(bannedAt) < banDuration {
+		return nil, fmt.Errorf("node sent invalid data less than %v ago", banDuration)
 	}
 	if existing != nil {
 		if refusal = h.checkReplacement(conn, existing); refusal != nil {
 			return nil, refusal
 		}
 	}
-	return h.topology.admit(conn, existing != nil)
-}
-
-func (h *Host) isValidatorNode(conn *connection) bool {
-	return findValidatorIndex(h.validators.Load(), conn.Validator) < chain.MaxValidators
-}
-
-func (h *Host) newPeerLimitError() error {
-	return fmt.Errorf("node has reached its limit of %d peers", h.maxPeers)
+	return h.topology.admit(conn)
 }
 
 func (h *Host) checkReplacement(conn, existing *connection) error {
@@ -118,7 +108,7 @@ func (h *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) {
 }
 
 func (h *Host) notifyObservers(conn *connection, connected bool) {
-	h.topology.handlePeerChange(conn)
+	h.wakeMaintenance()
 	for _, observer := range h.peerObservers {
 		observer(conn.Peer, connected)
 	}

@@ -3,7 +3,6 @@ package p2p
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 )
 
 // Channel identifies the protocol of a message. Channel 0 is the transport's own.
@@ -33,8 +32,6 @@ type Limits struct {
 	// MaxQueueBytes bounds the unsent messages. Send drops a message that does not fit, unless
 	// the queue is empty.
 	MaxQueueBytes int
-	// MaxQueueDelay, if not zero, drops a message whose first frame has waited so much longer than four round trips.
-	MaxQueueDelay time.Duration
 	// ReusePayload lets the transport overwrite a payload once the handler has returned.
 	ReusePayload bool
 }

@@ -9,11 +9,7 @@ import (
 	"strings"
 )
 
-const (
-	maxAddressBytes = 255
-	// minPeerLimit leaves room for the largest relay set and its replacements.
-	minPeerLimit = 2 * maxRelayCount
-)
+const maxAddressBytes = 255
 
 // Config is the [p2p] table of node.toml.
 type Config struct {
@@ -23,23 +19,23 @@ type Config struct {
 	Advertise string `toml:"advertise"`
 	// Seeds are the first entries of the address book, as id@host:port.
 	Seeds []string `toml:"seeds"`
-	// PersistentPeers stay connected whether or not they are relays.
+	// PersistentPeers stay connected, beyond the limit on peers.
 	PersistentPeers []string `toml:"persistent_peers"`
-	// Private keeps the node's address out of peer exchange, so it never becomes a relay. With persistent peers and
-	// no seeds, it selects sentry mode.
+	// Private keeps the node's address out of peer exchange. With persistent peers and no seeds, it selects
+	// sentry mode.
 	Private bool `toml:"private"`
-	// MaxPeers is the number of connections above which inbound ones are refused.
-	MaxPeers int `toml:"max_peers"`
+	// MaxPeers has no effect. Releases up to 0.3.0 wrote it into every node.toml.
+	MaxPeers int `toml:"max_peers,omitempty"`
 }
 
 // DefaultConfig listens on loopback and knows no other node.
-func DefaultConfig() Config { return Config{Listen: "127.0.0.1:26656", MaxPeers: 4096} }
+func DefaultConfig() Config { return Config{Listen: "127.0.0.1:26656"} }
 
 func (c Config) isSentryMode() bool {
 	return c.Private && len(c.Seeds) == 0 && len(c.PersistentPeers) > 0
 }
 
-// Validate checks the form of every address and the range of MaxPeers.
+// Validate checks the form of every address.
 func (c Config) Validate() error {
 	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
 		return fmt.Errorf("p2p.listen %q is not host:port: %w", c.Listen, err)
@@ -58,9 +54,6 @@ func (c Config) Validate() error {
 		if _, _, err := ParseAddress(address); err != nil {
 			return fmt.Errorf("p2p.seeds or p2p.persistent_peers: %w", err)
 		}
-	}
-	if c.MaxPeers < minPeerLimit {
-		return fmt.Errorf("p2p.max_peers is %d, expected at least %d", c.MaxPeers, minPeerLimit)
 	}
 	return nil
 }

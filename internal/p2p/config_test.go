@@ -20,7 +20,6 @@ func TestValidateConfig(t *testing.T) {
 		"not id@host:port":  func(config *Config) { config.Seeds = []string{"example.org:1"} },
 		"not 64 hex digits": func(config *Config) { config.PersistentPeers = []string{"abcd@example.org:1"} },
 		"from 1 to 65535":   func(config *Config) { config.Seeds = []string{id + "@example.org:70000"} },
-		"p2p.max_peers":     func(config *Config) { config.MaxPeers = 3 },
 	} {
 		config := DefaultConfig()
 		edit(&config)
@@ -47,10 +46,4 @@ func TestSaveAndLoadKey(t *testing.T) {
 	_, err = LoadKey(path)
 	require.ErrorContains(t, err, "PEM block")
 	require.Equal(t, key.ID().String(), fmt.Sprint(key))
-}
-
-func TestComputeRelayCount(t *testing.T) {
-	for validatorCount, expected := range map[int]int{4: 16, 31: 16, 32: 32, 63: 48, 200: 64, 10_000: 64} {
-		require.Equal(t, expected, ComputeRelayCount(validatorCount))
-	}
 }

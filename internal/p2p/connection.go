@@ -50,13 +50,11 @@ type connection struct {
 	incarnation uint64
 	// record is nil for a private node.
 	record *verifiedRecord
-	// appointment is set if IsGuarded.
-	appointment *p2ppb.Appointment
+	// appointment is that of p2ppb.Grant. It is set if IsGuarded.
+	appointment []byte
 	// credential is the peer's, and sentCredential the last that it was sent. Both require the host's admissionMutex.
 	credential     *credential
 	sentCredential []byte
-	// guardedValidators are those whose sentry the peer is. It requires the host's mutex.
-	guardedValidators []chain.Address
 	// displacedIncarnations are earlier processes with the peer's key whose connections were replaced.
 	displacedIncarnations []uint64
 
@@ -68,23 +66,16 @@ type connection struct {
 	reason error
 
 	liveness
-	// meter is nil outside a mesh. It is set at the admission.
-	meter *linkMeter
+	meter linkMeter
 	// roundTrip is the lowest measured round-trip time in nanoseconds, or zero.
 	roundTrip         atomic.Int64
 	exchangeRequested atomic.Bool
 	// listLimiter bounds the peer's requests for addresses, whose answers are large and have the highest priority.
 	listLimiter *rate.Limiter
-	// requestedColumns is that of a neighbor request without an answer.
-	requestedColumns atomic.Uint32
 }
 
 func (c *connection) send(entry *registration, payload []byte) bool {
-	var expiry time.Duration
-	if entry.MaxQueueDelay != 0 {
-		expiry = c.host.getUptime() + entry.MaxQueueDelay + 4*time.Duration(c.roundTrip.Load())
-	}
-	if len(payload) > entry.MaxMessageBytes || !c.queue.push(entry, payload, expiry) {
+	if len(payload) > entry.MaxMessageBytes || !c.queue.push(entry, payload) {
 		entry.dropped.Add(1)
 		return false
 	}
@@ -188,15 +179,11 @@ func (c *connection) flushQueue() error {
 	defer plaintext.Reset(nil)
 	c.socket.BeginBatch()
 	for {
-		message, found := c.queue.popFrame(c.host.getUptime())
+		message, found := c.queue.popFrame()
 		if !found {
 			break
 		}
-		if message.isExpired {
-			if len(message.remainder) <= maxFrameBytes {
-				message.entry.dropped.Add(1)
-			}
-		} else if err := c.writeMeteredFrame(plaintext, message); err != nil {
+		if err := c.writeMeteredFrame(plaintext, message); err != nil {
 			break // Flush returns the same error.
 		}
 	}
@@ -205,15 +192,13 @@ func (c *connection) flushQueue() error {
 
 // writeMeteredFrame puts a report ahead of the frame, if one is due and cannot split a control message.
 func (c *connection) writeMeteredFrame(plaintext *bufio.Writer, message queuedMessage) error {
-	if c.meter != nil {
-		if message.entry.channel != controlChannel {
-			if report := c.meter.takeReport(c.host.getUptime()); report != nil {
-				// The next write returns the same error.
-				_, _ = writeFrame(plaintext, controlChannel, chain.MustMarshal(&p2ppb.Control{LinkReport: report}))
-			}
+	if message.entry.channel != controlChannel {
+		if report := c.meter.takeReport(c.host.getUptime()); report != nil {
+			// The next write returns the same error.
+			_, _ = writeFrame(plaintext, controlChannel, chain.MustMarshal(&p2ppb.Control{LinkReport: report}))
 		}
-		c.meter.writtenBytes += int64(min(len(message.remainder), maxFrameBytes))
 	}
+	c.meter.writtenBytes += int64(min(len(message.remainder), maxFrameBytes))
 	_, err := writeFrame(plaintext, message.entry.channel, message.remainder)
 	return err
 }

@@ -186,7 +186,7 @@ func (h *Host) initializeCredential(options Options) error {
 	return nil
 }
 
-// SetEndorsements replaces the keys by which the node ranks in a mesh, at any time. Its peers learn of them within
+// SetEndorsements replaces the keys by which the node ranks, at any time. Its peers learn of them within
 // tickInterval. After an error the earlier keys remain.
 func (h *Host) SetEndorsements(endorsements []*chain.Endorsement) error {
 	keys := &credential{}

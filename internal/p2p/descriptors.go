@@ -17,11 +17,6 @@ func readDescriptorLimit() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// computeConnectionLimits gives inbound sockets at most half of the descriptors. The rest belong to RPC and the stores.
-func computeConnectionLimits(descriptorLimit, configuredMaxPeers int) (maxHandshakes, maxPeers int) {
-	return max(1, min(maxInboundHandshakes, descriptorLimit/8)), min(configuredMaxPeers, descriptorLimit/8*3)
-}
-
 // inboundSocket records whether its client has sent anything.
 type inboundSocket struct {
 	net.Conn
@@ -40,6 +35,11 @@ type handshakeTable struct {
 	mutex    sync.Mutex
 	// sockets is in order of acceptance.
 	sockets []*inboundSocket
+}
+
+// newHandshakeTable takes at most an eighth of the descriptors. The rest belong to peers, RPC and the stores.
+func newHandshakeTable(descriptorLimit int) handshakeTable {
+	return handshakeTable{capacity: max(1, min(maxInboundHandshakes, descriptorLimit/8))}
 }
 
 // add makes room by closing the oldest silent socket, or else the oldest. Refusing the new one would let idle sockets

@@ -17,8 +17,7 @@ const (
 	maxFrameBytes = tlsRecordBytes - frameHeaderBytes
 	// maxPreallocationBytes bounds the memory that a peer can reserve by announcing a message.
 	maxPreallocationBytes = 1 << 20
-	// smallMessageBytes covers votes and heartbeats. A relay handles hundreds of them at once, and
-	// would hold a pooled frame for each.
+	// smallMessageBytes covers pings and link reports, which so need no pooled frame.
 	smallMessageBytes = 1 << 10
 )
 

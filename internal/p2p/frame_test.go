@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -28,17 +27,17 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 	channels, large := newTestChannels(), bytes.Repeat([]byte("abc"), maxFrameBytes)
 	var queue sendQueue
 	var stream bytes.Buffer
-	require.True(t, queue.push(channels[2], large, 0))
+	require.True(t, queue.push(channels[2], large))
 	queue.release(PriorityLow, countFrames(len(large)))
 	for frameCount := 0; ; frameCount++ {
-		message, found := queue.popFrame(0)
+		message, found := queue.popFrame()
 		if !found {
 			break
 		}
 		_, err := writeFrame(&stream, message.entry.channel, message.remainder)
 		require.NoError(t, err)
 		if frameCount == 0 {
-			require.True(t, queue.push(channels[1], []byte("vote"), 0))
+			require.True(t, queue.push(channels[1], []byte("vote")))
 			queue.release(PriorityHigh, 1)
 		}
 	}
@@ -58,26 +57,12 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 func TestDropMessageAtFullQueue(t *testing.T) {
 	channels := newTestChannels()
 	var queue sendQueue
-	require.True(t, queue.push(channels[1], make([]byte, 100), 0))
-	require.False(t, queue.push(channels[1], make([]byte, 100), 0))
-	require.True(t, queue.push(channels[2], make([]byte, 100), 0), "each channel has its own limit")
+	require.True(t, queue.push(channels[1], make([]byte, 100)))
+	require.False(t, queue.push(channels[1], make([]byte, 100)))
+	require.True(t, queue.push(channels[2], make([]byte, 100)), "each channel has its own limit")
 	queue.release(PriorityHigh, 1)
-	queue.popFrame(0)
-	require.True(t, queue.push(channels[1], make([]byte, 100), 0))
-}
-
-func TestExpireLargeMessageWhollyOrNotAtAll(t *testing.T) {
-	const expiry, frameCount = 10, 3
-	var queue sendQueue
-	for range 2 {
-		require.True(t, queue.push(newTestChannels()[2], make([]byte, frameCount*maxFrameBytes), expiry))
-	}
-	queue.release(PriorityLow, 2*frameCount)
-	for index := range 2 * frameCount {
-		message, _ := queue.popFrame(expiry + time.Duration(index))
-		require.Equal(t, index >= frameCount, message.isExpired)
-	}
-	require.Zero(t, queue.queuedBytes)
+	queue.popFrame()
+	require.True(t, queue.push(channels[1], make([]byte, 100)))
 }
 
 func FuzzReadFrames(f *testing.F) {
@@ -108,9 +93,9 @@ func FuzzHelloAndControl(f *testing.F) {
 	require.NoError(f, host.listener.Close())
 	record := signRecord("fuzz", NewKeyFromSeed([32]byte{2}), "127.0.0.1:1", 1, nil)
 	f.Add(chain.MustMarshal(host.hello))
-	f.Add(chain.MustMarshal(&p2ppb.Control{ExchangeRequest: &p2ppb.ExchangeRequest{}}))
+	f.Add(chain.MustMarshal(&p2ppb.Control{RequestsReferrals: true}))
 	f.Add(chain.MustMarshal(&p2ppb.Control{
-		ExchangeResponse: &p2ppb.ExchangeResponse{Records: []*p2ppb.AddressRecord{record}},
+		Referrals: &p2ppb.Referrals{Referrals: [][]byte{chain.MustMarshal(&p2ppb.Referral{Record: record})}},
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		socket, _ := net.Pipe()
@@ -123,8 +108,10 @@ func FuzzHelloAndControl(f *testing.F) {
 			require.LessOrEqual(t, len(conn.Moniker), maxMonikerBytes)
 		}
 		_ = conn.handleControl(payload)
-		for _, entry := range host.book.entries {
-			require.Contains(t, []string{record.Address, host.hello.Record.Address}, entry.address,
+		for _, encoded := range host.topology.selector.SampleStoredRecords(maxStoredAddresses) {
+			var referral p2ppb.Referral
+			require.NoError(t, referral.UnmarshalVT(encoded))
+			require.Contains(t, []string{record.Address, host.hello.Record.Address}, referral.Record.Address,
 				"an unsigned address was stored")
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/p2p/overlay"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
@@ -62,6 +65,8 @@ func TestNegotiateHighestCommonVersion(t *testing.T) {
 	require.EqualValues(t, maxProtocolVersion, version)
 	_, err = receiveHello(0, 1)
 	require.ErrorContains(t, err, "speaks protocol versions 1 to 1")
+	_, err = receiveHello(2, 2)
+	require.ErrorContains(t, err, "versions 2 to 2, and this node 3 to 3: upgrade the older node")
 	_, err = receiveHello(maxProtocolVersion+1, maxProtocolVersion+2)
 	require.ErrorIs(t, err, errIncompatible)
 }
@@ -72,14 +77,13 @@ func TestRefusePeerThatNamesValidatorWithoutProof(t *testing.T) {
 	conn := &connection{host: newTestHost(t), Peer: Peer{ID: GenerateKey().ID()}}
 	require.ErrorContains(t, conn.verifyIdentity(&p2ppb.Hello{Endorsement: claim}), "is invalid")
 	appointment := &p2ppb.Appointment{Node: conn.ID[:], Endorsement: claim, Signature: make([]byte, 64)}
-	require.ErrorContains(t, conn.host.acceptAppointments(conn, []*p2ppb.Appointment{appointment}), "is invalid")
+	require.ErrorContains(t, conn.verifyIdentity(&p2ppb.Hello{Appointment: appointment}), "is invalid")
 	require.Zero(t, conn.Validator)
 }
 
 func TestAcceptPeerAmongIdleSockets(t *testing.T) {
 	t.Parallel()
-	maxHandshakes, maxPeers := computeConnectionLimits(1024, DefaultConfig().MaxPeers)
-	require.LessOrEqual(t, maxHandshakes+maxPeers, 512)
+	require.LessOrEqual(t, newHandshakeTable(1024).capacity+overlay.MaxDegree, 512)
 	host := newTestHost(t)
 	host.handshakes.capacity = 4
 	runHosts(t, host)
@@ -100,39 +104,13 @@ func TestAcceptPeerAmongIdleSockets(t *testing.T) {
 	}
 }
 
-func TestEvictStrangerForValidatorAtPeerLimit(t *testing.T) {
-	host, validators := newTestHost(t), chaintest.NewChain(1).State.Validators
-	host.SetValidators(validators)
-	host.maxPeers = 1
-	stranger := &connection{Peer: Peer{ID: ID{1}}}
-	host.insertConnection(stranger)
-	_, refusal := host.checkAdmission(&connection{Peer: Peer{ID: ID{2}}}, nil)
-	require.ErrorContains(t, refusal, "limit of 1 peers")
-	evicted, refusal := host.checkAdmission(&connection{Peer: Peer{ID: ID{2}, Validator: validators.At(0).Address}}, nil)
-	require.NoError(t, refusal)
-	require.Same(t, stranger, evicted)
-}
-
-// A full relay set is connected, and the only address on the other side of the partition has failed for a day.
-func TestRedialAddressThatHasFailedForLong(t *testing.T) {
+func TestJoinThroughAddressBookOfEarlierRelease(t *testing.T) {
 	t.Parallel()
-	hosts := make([]*Host, MinRelayCount+2)
-	for index := range hosts {
-		hosts[index] = newTestHost(t)
-	}
-	hosts = RankCandidates(hosts, nil, func(host *Host) Candidate { return host.record.Candidate })
-	distant, observer := hosts[0], hosts[len(hosts)-1]
-	for _, host := range hosts[1:] {
-		observer.book.addRecord(host.record)
-	}
-	runHosts(t, hosts...)
-	require.Eventually(t, func() bool { return len(observer.Relays()) == MinRelayCount }, time.Minute, 10*time.Millisecond)
-	observer.book.mutex.Lock()
-	entry := observer.book.getOrInsert(distant.id)
-	entry.address = distant.ListenAddress()
-	entry.failureCount = 1
-	entry.failingSince = time.Now().Add(-24 * time.Hour)
-	entry.attemptedAt = time.Now().Add(2*tickInterval - dormantRedialInterval)
-	observer.book.mutex.Unlock()
-	waitForConnection(t, observer, distant)
+	known, host := newTestHost(t), newTestHost(t)
+	host.bookFile.path = filepath.Join(t.TempDir(), "peers")
+	stored := &p2ppb.AddressBookFile{Version: 1, Records: []*p2ppb.AddressRecord{known.hello.Record}}
+	require.NoError(t, os.WriteFile(host.bookFile.path, chain.MustMarshal(stored), 0o600))
+	host.loadAddressBook()
+	runHosts(t, known, host)
+	waitForConnection(t, host, known)
 }

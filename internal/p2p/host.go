@@ -1,10 +1,7 @@
 // Package p2p connects nodes over mutually authenticated TLS 1.3 and multiplexes prioritized
 // channels on each connection.
 //
-// The topology is not a full mesh. The reachable nodes of the largest validators are the relays, and
-// every node keeps a connection to each relay. Any two nodes are then two hops apart, over as many
-// disjoint paths as there are relays. The other nodes also connect to a few neighbors in their region.
-// Options.IsMesh selects the topology of package overlay instead.
+// Package overlay selects the peers, of which a node has about 40 at most.
 package p2p
 
 import (
@@ -30,7 +27,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/overload"
 )
 
-const maxBannedPeers = 1024
+const (
+	maxBannedPeers = 1024
+	// banDuration is how long a peer that sent invalid data is refused. It can be long, since a peer is easy to replace.
+	banDuration = time.Minute
+)
 
 var (
 	errReplaced  = errors.New("replaced by a newer connection")
@@ -50,12 +51,8 @@ type Options struct {
 	Moniker     string
 	// Endorsement, if set, proves to peers which validator this node votes for.
 	Endorsement *chain.Endorsement
-	// FurtherEndorsements are those of the node's other keys. In a mesh, their power adds to its rank.
+	// FurtherEndorsements are those of the node's other keys. Their power adds to its rank.
 	FurtherEndorsements []*chain.Endorsement
-	// IsMesh replaces relays and neighbors with a mesh in which no node has more than about 40 peers, where a relay has
-	// one per node. It is off because gossip and the mempool need relays. Turn it on, on all nodes of a network, for
-	// protocols of package mesh. See journal/mesh-topology.md.
-	IsMesh bool
 	// AddressBookPath, if set, is the file that keeps the learned addresses across restarts.
 	AddressBookPath string
 	// Validators, if set, applies until SetValidators is called.
@@ -86,7 +83,6 @@ type Host struct {
 	logger          *slog.Logger
 	now             func() time.Time
 	startedAt       time.Time
-	maxPeers        int
 	persistentPeers map[ID]bool
 	channels        [channelCount]*registration
 	peerObservers   []func(Peer, bool)
@@ -112,10 +108,8 @@ type Host struct {
 	validators atomic.Pointer[chain.ValidatorSet]
 	// changed wakes the goroutine that maintains the topology.
 	changed  chan struct{}
-	topology topology
-	limits   topologyLimits
+	topology *meshTopology
 	credentialState
-	relayState
 }
 
 // New validates the configuration and binds the listener.
@@ -127,31 +121,23 @@ func New(options Options) (*Host, error) {
 		return nil, fmt.Errorf("moniker has %d bytes, limit is %d", len(options.Moniker), maxMonikerBytes)
 	}
 	environment := options.Environment
-	maxHandshakes, maxPeers := computeConnectionLimits(readDescriptorLimit(), options.MaxPeers)
 	host := &Host{
 		id: options.Key.ID(), key: options.Key, endorsement: options.Endorsement.Encode(),
 		network: environment.Network, logger: environment.Logger, now: environment.Now, startedAt: time.Now(),
-		isGuarded: options.isSentryMode(), maxPeers: maxPeers, persistentPeers: map[ID]bool{},
+		isGuarded: options.isSentryMode(), persistentPeers: map[ID]bool{},
 		overload: environment.Overload,
 		warnings: rate.Sometimes{First: 10, Interval: 5 * time.Second}, changed: make(chan struct{}, 1),
-		handshakeSemaphore: make(chan struct{}, 1), handshakes: handshakeTable{capacity: maxHandshakes},
+		handshakeSemaphore: make(chan struct{}, 1), handshakes: newHandshakeTable(readDescriptorLimit()),
 		peerTable: newPeerTable(), bookFile: addressBookFile{fileSystem: environment.FS, path: options.AddressBookPath},
 		hello: &p2ppb.Hello{
 			MinVersion: minProtocolVersion, MaxVersion: maxProtocolVersion, ChainId: options.ChainID,
 			GenesisHash: options.GenesisHash[:], Moniker: options.Moniker, Incarnation: rand.Uint64(),
 		},
 	}
-	if maxPeers < options.MaxPeers {
-		host.logger.Info("the limit of open files lowers p2p.max_peers", "max_peers", maxPeers)
-	}
 	host.verifiedEndorsements, _ = lru.New[string, chain.Address](maxCachedEndorsements)
 	host.bans, _ = simplelru.NewLRU[ID, time.Time](maxBannedPeers, nil) // It fails only for a size below 1.
 	host.pacer = newPacer(host)
-	if options.IsMesh {
-		host.topology, host.limits = newMeshTopology(host), meshLimits
-	} else {
-		host.topology, host.limits = newRelayTopology(host), relayLimits
-	}
+	host.topology = newMeshTopology(host)
 	if options.Validators != nil {
 		host.SetValidators(options.Validators)
 	}
@@ -159,7 +145,7 @@ func New(options Options) (*Host, error) {
 	host.addConfiguredPeers(options.Seeds, false)
 	host.addConfiguredPeers(options.PersistentPeers, true)
 	var err error
-	host.validator, err = host.VerifyEndorsement(host.id, host.endorsement)
+	host.validator, err = host.verifyEndorsement(host.id, host.endorsement)
 	if err = errors.Join(err, host.initializeCredential(options)); err != nil {
 		return nil, fmt.Errorf("signer credential: %w", err)
 	}
@@ -181,14 +167,14 @@ func New(options Options) (*Host, error) {
 			return nil, errors.Join(err, host.listener.Close())
 		}
 	}
-	host.topology.initialize()
+	host.topology.selector.SetOwnValidators(host.ownCredential.Load().validators)
 	return host, nil
 }
 
 func (h *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
 	for _, address := range addresses {
 		if id, hostPort, _ := ParseAddress(address); id != h.id { // Config.Validate has parsed it.
-			h.topology.addConfigured(id, hostPort, isPersistent)
+			h.topology.selector.AddConfigured(id, hostPort, isPersistent)
 			h.persistentPeers[id] = isPersistent
 		}
 	}
@@ -196,6 +182,13 @@ func (h *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
 
 // ID returns this node's ID.
 func (h *Host) ID() ID { return h.id }
+
+// SetValidators replaces the set by whose powers nodes rank. Call it at each height.
+func (h *Host) SetValidators(validators *chain.ValidatorSet) {
+	if previous := h.validators.Load(); previous == nil || previous.Hash() != validators.Hash() {
+		h.validators.Store(validators)
+	}
+}
 
 func (h *Host) getUptime() time.Duration { return time.Since(h.startedAt) }
 

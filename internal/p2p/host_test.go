@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const testChannel p2p.Channel = 9
@@ -82,7 +80,7 @@ func TestDeliverMessagesInOrder(t *testing.T) {
 	registry.MustRegister(hosts[1].Collector())
 	families, err := registry.Gather()
 	require.NoError(t, err)
-	require.Len(t, families, 6)
+	require.Len(t, families, 5)
 }
 
 func TestRefuseIncompatiblePeer(t *testing.T) {
@@ -148,48 +146,7 @@ func TestSurviveClientThatIsNotTLS(t *testing.T) {
 	_, err = conn.Read(make([]byte, 64))
 	require.Error(t, err)
 	p2ptest.RunInBackground(t, hosts[1].Run)
-	p2ptest.WaitForRelays(t, hosts...)
-}
-
-// boundNetwork hands out a listener whose address was needed before its host existed.
-type boundNetwork struct {
-	platform.Network
-	listener net.Listener
-}
-
-func (n boundNetwork) Listen(string) (net.Listener, error) { return n.listener, nil }
-
-func TestDiscoverRelaysFromOneSeedAndReplaceDeadOnes(t *testing.T) {
-	t.Parallel()
-	const hostCount, seedIndex = 26, 20
-	// The seed is no relay, and the relays learn of each other only through it.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	keys := p2ptest.DeriveKeys(t, hostCount)
-	hosts := p2ptest.NewHosts(t, hostCount, func(index int, options *p2p.Options) {
-		options.Seeds = []string{p2p.FormatAddress(keys[seedIndex].ID(), listener.Addr().String())}
-		if index == seedIndex {
-			options.Environment.Network = boundNetwork{options.Environment.Network, listener}
-		}
-	})
-	stops := p2ptest.Start(t, hosts...)
-	for _, stop := range stops[:5] {
-		stop()
-	}
-	p2ptest.WaitForRelays(t, hosts[5:]...)
-}
-
-func TestKeepPrivateNodeOutOfRelays(t *testing.T) {
-	t.Parallel()
-	hosts := p2ptest.NewHosts(t, 3, func(index int, options *p2p.Options) { options.Private = index == 1 })
-	for _, host := range hosts {
-		p2ptest.RunInBackground(t, host.Run)
-	}
-	for _, host := range hosts {
-		require.Eventually(t, func() bool {
-			return len(host.Peers()) == 2 && slices.Equal(host.Relays(), []p2p.ID{hosts[0].ID(), hosts[2].ID()})
-		}, p2ptest.Timeout, 10*time.Millisecond)
-	}
+	p2ptest.WaitUntilConnected(t, hosts...)
 }
 
 func TestDetectSilentLinkAndReconnect(t *testing.T) {
@@ -200,7 +157,6 @@ func TestDetectSilentLinkAndReconnect(t *testing.T) {
 	partition.Cut(func(first, _ int) bool { return first == 0 })
 	require.Eventually(t, func() bool { return len(hosts[1].Peers()) == 1 && len(hosts[2].Peers()) == 1 }, p2ptest.Timeout,
 		10*time.Millisecond)
-	require.NotContains(t, hosts[2].Relays(), hosts[0].ID())
 	partition.Cut(nil)
-	p2ptest.WaitForRelays(t, hosts...)
+	p2ptest.WaitUntilConnected(t, hosts...)
 }

@@ -1,8 +1,6 @@
 package p2p
 
 import (
-	"context"
-	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -50,7 +48,7 @@ func TestLimitAnswersToAddressRequests(t *testing.T) {
 	waitForConnection(t, host, peer)
 	conn := host.getConnection(peer.id)
 	for range 10_000 {
-		host.answerExchange(conn, &p2ppb.ExchangeRequest{})
+		require.NoError(t, host.topology.handleControl(conn, &p2ppb.Control{RequestsReferrals: true}))
 	}
 	counters := host.Counters()[controlChannel]
 	require.Less(t, counters.MessagesSent+counters.Dropped, uint64(1000))
@@ -72,30 +70,18 @@ func TestUrgentMessagesNeverStopOthers(t *testing.T) {
 	})
 }
 
-// Six nodes of validators with one unit of power each accept connections, and then send nothing.
-func TestPausedPeersWithLittlePowerAreNoOverload(t *testing.T) {
-	for responsivePower, isOverloaded := range map[int64]bool{5: true, 7: false} {
-		t.Run(fmt.Sprint(responsivePower), func(t *testing.T) {
-			t.Parallel()
-			host, validators := newTestHost(t), chaintest.NewChain(responsivePower, 1, 1, 1, 1, 1, 1).State.Validators
-			host.SetValidators(validators)
-			responsive := &connection{host: host, Peer: Peer{ID: ID{9}, Validator: validators.At(0).Address}}
-			responsive.handshakeDuration = time.Hour
-			responsive.intervalScale = 1
-			host.insertConnection(responsive)
-			for index := range 6 {
-				entry := host.book.getOrInsert(ID{byte(index)})
-				entry.Endorser = validators.At(1 + index).Address
-				entry.phase = dialHandshaking
-				entry.attemptedAt = time.Now().Add(-slowHandshakeThreshold - time.Second)
-			}
-			ctx, cancel := context.WithCancel(t.Context())
-			var maintenance sync.WaitGroup
-			defer maintenance.Wait()
-			defer cancel()
-			maintenance.Go(func() { host.maintainTopology(ctx) })
-			require.Eventually(t, func() bool { return host.ticksSinceHeight.Load() > 0 }, time.Minute, time.Millisecond)
-			require.Equal(t, isOverloaded, host.GetOverloadDelay() > 0)
-		})
+func TestIgnoreFewSlowPeersInQueueDelay(t *testing.T) {
+	var meter queueDelayMeter
+	for range 2 * minSampledPeers {
+		meter.addSample(ID{0}, time.Second)
 	}
+	require.Zero(t, meter.measureDelay(), "one peer has one sample")
+	for index := range byte(minSampledPeers) {
+		meter.addSample(ID{index}, time.Second)
+	}
+	require.Equal(t, time.Second, meter.measureDelay())
+	for index := range byte(minSampledPeers) {
+		meter.addSample(ID{1: 1 + index}, 0)
+	}
+	require.Zero(t, meter.measureDelay())
 }

@@ -22,7 +22,7 @@ type linkSample struct {
 	bytesPerSecond float64
 }
 
-// linkMeter exchanges the reports of one connection of a mesh. Each now is the host's uptime.
+// linkMeter exchanges the reports of one connection. Each now is the host's uptime.
 type linkMeter struct {
 	// These belong to the write goroutine.
 	writtenBytes int64

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
+	"github.com/haltsafe/haltsafe/internal/p2p/overlay"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
@@ -15,18 +17,12 @@ import (
 // elapsed time, so a process that was paused does not blame its peers.
 const tickInterval = 500 * time.Millisecond
 
-// A quiet connection is pinged, and judged by how long the answer takes. The limits are in ticks, and grow with the
-// interval scale.
+// A quiet connection is pinged, and judged by how long the answer takes. The limits are in ticks.
 const (
-	// The dialer depends on the acceptor, which is its relay, so it pings and gives up first.
-	quietTicks, acceptorExtraTicks  = 2, 3
+	// The protocols send a status at least every 2 s, so a working link needs no ping. The dialer gives up first.
+	quietTicks, acceptorExtraTicks  = 5, 3
 	unresponsiveTicks, timeoutTicks = 3, 7
-	maxTimeoutScale                 = 2
 	maxExtraTimeout                 = time.Minute
-	// While the chain has advanced within liveTicks, a large network leaves its idle links alone for liveQuietTicks.
-	// They far outnumber those that carry a block, and each ping wakes two processes.
-	liveTicks      = 10
-	liveQuietTicks = 48
 )
 
 // The first measurement of a round-trip time competes with other handshakes, so a second follows soon.
@@ -39,8 +35,6 @@ const (
 var errSilent = errors.New("peer is silent")
 
 type liveness struct {
-	// intervalScale grows with the network, which bounds a relay's rate of pings.
-	intervalScale int32
 	// handshakeDuration stands in for the round-trip time until the first pong.
 	handshakeDuration time.Duration
 	// connectDuration is the round trip of the TCP handshake, which the load of the peer does not lengthen.
@@ -48,15 +42,15 @@ type liveness struct {
 	awaitsPong      atomic.Bool
 	// Both are reset by anything that the peer sends. unansweredTicks counts from 1, starting at a ping.
 	silentTicks, unansweredTicks atomic.Int32
-	// ageTicks and surplusTicks belong to the maintenance goroutine.
-	ageTicks, surplusTicks uint
+	// ageTicks belongs to the maintenance goroutine.
+	ageTicks uint
 }
 
 // scaleLimit grows while pongs are slow. An overloaded network would otherwise add a reconnection of every link to its
 // load. A cut sends no pongs, so it is still noticed in time.
 func (c *connection) scaleLimit(ticks int32) int32 {
 	delay := c.host.overload.ExtendTimeout(cmp.Or(time.Duration(c.roundTrip.Load()), 2*c.handshakeDuration))
-	return ticks*min(c.intervalScale, maxTimeoutScale) + int32(min(delay, maxExtraTimeout)/tickInterval)
+	return ticks + int32(min(delay, maxExtraTimeout)/tickInterval)
 }
 
 func (c *connection) isResponsive() bool {
@@ -70,13 +64,9 @@ func (c *connection) sendPing(now time.Duration) {
 }
 
 // checkLiveness advances the connection by one tick.
-func (c *connection) checkLiveness(isChainLive bool) {
+func (c *connection) checkLiveness() {
 	c.ageTicks++
-	quietLimit, timeout := c.host.limits.quietTicks*(2*c.intervalScale-1), c.scaleLimit(timeoutTicks)
-	if isChainLive && c.intervalScale > 1 {
-		quietLimit = liveQuietTicks + int32(c.ID[0]^c.host.id[0])%liveQuietTicks
-	}
-	quietLimit += int32(2 * c.host.overload.GetDelay() / tickInterval)
+	quietLimit, timeout := quietTicks+int32(2*c.host.overload.GetDelay()/tickInterval), c.scaleLimit(timeoutTicks)
 	if !c.Outbound {
 		quietLimit += acceptorExtraTicks
 		timeout += acceptorExtraTicks
@@ -89,14 +79,14 @@ func (c *connection) checkLiveness(isChainLive bool) {
 	case unansweredTicks > timeout:
 		c.close(fmt.Errorf("%w for %v", errSilent, time.Duration(silentTicks)*tickInterval))
 	case silentTicks >= quietLimit && unansweredTicks == 0, c.ageTicks == firstPingTick, c.ageTicks == secondPingTick,
-		(c.ageTicks+uint(c.ID[0]))%(pingPeriodTicks*uint(c.intervalScale)) == 0:
+		(c.ageTicks+uint(c.ID[0]))%pingPeriodTicks == 0:
 		c.sendPing(c.host.getUptime())
 	}
 }
 
 func (c *connection) handleControl(payload []byte) error {
 	var control p2ppb.Control
-	if err := protolimit.CheckElementCount(&control, payload, maxAppointments+maxExchangeRecords); err != nil {
+	if err := protolimit.CheckElementCount(&control, payload, 2*overlay.MaxSampleCount); err != nil {
 		return err
 	}
 	if err := control.UnmarshalVT(payload); err != nil {
@@ -128,15 +118,12 @@ func (c *connection) handleControl(payload []byte) error {
 	return nil
 }
 
-// GetRoundTrip returns the lowest round-trip time measured to a peer, or zero if there is none.
-func (h *Host) GetRoundTrip(id ID) time.Duration {
-	if conn := h.getConnection(id); conn != nil {
-		return time.Duration(conn.roundTrip.Load())
-	}
-	return 0
+// getDistance puts a connection without a measurement last.
+func (c *connection) getDistance() time.Duration {
+	return time.Duration(cmp.Or(c.roundTrip.Load(), math.MaxInt64))
 }
 
-// EstimateRoundTrip is GetRoundTrip, but uses the duration of the handshake until the first pong.
+// EstimateRoundTrip returns the lowest round-trip time to a peer, that of its handshake included, or else zero.
 func (h *Host) EstimateRoundTrip(id ID) time.Duration {
 	conn := h.getConnection(id)
 	if conn == nil {

@@ -19,10 +19,6 @@ import (
 var (
 	errDeclined = errors.New("no slot for the peer")
 	errDistant  = errors.New("peer is too distant for its slot")
-
-	// A peer is easy to replace, so a ban can be long. The protocols send a status at least every 2 s, so a working link
-	// needs no keepalive.
-	meshLimits = topologyLimits{banDuration: time.Minute, quietTicks: 5, maxHelloBytes: maxHelloBytes + MaxCredentialBytes}
 )
 
 // meshTopology performs the I/O of an overlay.Selector.
@@ -54,34 +50,30 @@ func (m *meshTopology) withSelector(use func(now time.Duration)) {
 // IsPublic reports whether this node advertises an address.
 func (h *Host) IsPublic() bool { return h.record != nil }
 
-// GetPeerPower returns the power by which a peer ranks in a mesh: the sum over its keys and, for a sentry, those behind
-// it. Peers that prove the same key divide its power. It is zero without Options.IsMesh.
+// GetPeerPower returns the power by which a peer ranks: the sum over its keys and, for a sentry, those behind it.
+// Peers that prove the same key divide its power.
 func (h *Host) GetPeerPower(id ID) (power int64) {
-	if m, isMesh := h.topology.(*meshTopology); isMesh {
-		m.withSelector(func(time.Duration) { power = m.selector.GetPeerPower(id) })
-	}
+	h.topology.withSelector(func(time.Duration) { power = h.topology.selector.GetPeerPower(id) })
 	return power
 }
 
 // IsSentryOf reports whether this node owes a peer the service of a sentry. Any node can appoint any other, so a node
-// with keys of its own serves only its persistent peers that way. It is false without Options.IsMesh.
+// with keys of its own serves only its persistent peers that way.
 func (h *Host) IsSentryOf(id ID) (isSentry bool) {
-	if m, isMesh := h.topology.(*meshTopology); isMesh && (len(h.ownKeys.Load().proofs) == 0 || h.persistentPeers[id]) {
-		m.withSelector(func(time.Duration) { isSentry = m.selector.IsGuarding(id) })
+	if len(h.ownKeys.Load().proofs) == 0 || h.persistentPeers[id] {
+		h.topology.withSelector(func(time.Duration) { isSentry = h.topology.selector.IsGuarding(id) })
 	}
 	return isSentry
 }
 
-func (m *meshTopology) addConfigured(id ID, hostPort string, isPersistent bool) {
-	m.selector.AddConfigured(id, hostPort, isPersistent)
+func (h *Host) wakeMaintenance() {
+	select {
+	case h.changed <- struct{}{}:
+	default:
+	}
 }
 
-func (m *meshTopology) initialize() {
-	m.selector.SetOwnValidators(m.host.ownCredential.Load().validators)
-}
-
-func (m *meshTopology) extendHello(hello *p2ppb.Hello) { hello.Credential = m.host.GetCredential() }
-
+// maintain dials peers and checks their liveness until ctx ends.
 func (m *meshTopology) maintain(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -93,7 +85,7 @@ func (m *meshTopology) maintain(ctx context.Context) {
 		case <-ticker.C:
 			m.host.overload.RecordQueueDelay(m.host.queueDelays.measureDelay())
 			for _, conn := range m.host.listConnections() {
-				conn.checkLiveness(false)
+				conn.checkLiveness()
 			}
 			m.host.updateNearestPeers()
 			m.host.updateUplinkRate()
@@ -113,7 +105,7 @@ func (m *meshTopology) executePlan(ctx context.Context) {
 	for _, id := range actions.Requests {
 		conn := m.host.getConnection(id)
 		conn.exchangeRequested.Store(true)
-		conn.sendControl(&p2ppb.Control{ExchangeRequest: &p2ppb.ExchangeRequest{}})
+		conn.sendControl(&p2ppb.Control{RequestsReferrals: true})
 	}
 	for _, planned := range actions.Dials {
 		m.host.goroutines.Go(func() { m.dial(ctx, planned) })
@@ -150,7 +142,7 @@ func listInheritedProofs(connections []*connection, validators *chain.ValidatorS
 	for _, conn := range connections {
 		for _, proof := range conn.credential.proofs {
 			if conn.IsGuarded && len(proof.appointment) == 0 && overlay.SumPower(validators, proof.Validator.Address()) > 0 {
-				proofs = append(proofs, keyProof{proof.Endorsement, slices.Concat(conn.ID[:], conn.appointment.Signature)})
+				proofs = append(proofs, keyProof{proof.Endorsement, conn.appointment})
 			}
 		}
 	}
@@ -220,8 +212,9 @@ func formatSubnet(hostPort string) string {
 	return netip.PrefixFrom(address, bitCount).Masked().String()
 }
 
-func (m *meshTopology) admit(conn *connection, _ bool) (evicted *connection, refusal error) {
-	conn.meter = &linkMeter{}
+// admit returns why conn is refused, or else a connection that must make room for it, if any. It requires the host's
+// mutex and admissionMutex.
+func (m *meshTopology) admit(conn *connection) (evicted *connection, refusal error) {
 	m.withSelector(func(now time.Duration) {
 		m.addPeerAddress(conn)
 		evictedIDs, isAdmitted := m.selector.AddPeer(now, overlay.Peer{
@@ -242,15 +235,11 @@ func (m *meshTopology) decline(conn *connection) {
 	conn.closeAfter(&p2ppb.Control{IsDeclined: true, Referrals: m.sampleReferrals()}, errDeclined)
 }
 
-// addPeer has nothing to do, since admit has told the selector.
-func (m *meshTopology) addPeer(*connection) {}
-
 func (m *meshTopology) removePeer(conn *connection) {
 	m.withSelector(func(now time.Duration) { m.selector.RemovePeer(now, conn.ID, classifyOutcome(conn.reason)) })
 }
 
-func (m *meshTopology) handlePeerChange(*connection) { m.host.wakeMaintenance() }
-
+// handleControl gets the messages that the transport does not handle itself.
 func (m *meshTopology) handleControl(conn *connection, control *p2ppb.Control) error {
 	switch {
 	case control.LinkReport != nil:
@@ -262,7 +251,7 @@ func (m *meshTopology) handleControl(conn *connection, control *p2ppb.Control) e
 		}
 	case control.Referrals != nil && conn.exchangeRequested.Swap(false):
 		return m.acceptReferrals(control.Referrals.Referrals)
-	case control.ExchangeRequest != nil && conn.listLimiter.Allow():
+	case control.RequestsReferrals && conn.listLimiter.Allow():
 		conn.sendControl(&p2ppb.Control{Referrals: m.sampleReferrals()})
 	case control.Credential != nil:
 		return m.acceptCredential(conn, control.Credential)

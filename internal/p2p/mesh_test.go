@@ -15,9 +15,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
-// selectMesh leaves each host only the first as its seed.
-func selectMesh(_ int, options *p2p.Options) {
-	options.IsMesh, options.Seeds = true, options.Seeds[:min(1, len(options.Seeds))]
+// keepFirstSeed leaves each host only the first as its seed.
+func keepFirstSeed(_ int, options *p2p.Options) {
+	options.Seeds = options.Seeds[:min(1, len(options.Seeds))]
 }
 
 func runHosts(t *testing.T, hosts []*p2p.Host) (stops []func()) {
@@ -39,7 +39,7 @@ func endorseByAll(options *p2p.Options, testChain *chaintest.Chain) {
 
 func TestJoinMeshThroughFullSeed(t *testing.T) {
 	t.Parallel()
-	hosts := p2ptest.NewHosts(t, overlay.MaxDegree+10, selectMesh)
+	hosts := p2ptest.NewHosts(t, overlay.MaxDegree+10, keepFirstSeed)
 	runHosts(t, hosts)
 	waitUntil(t, func() bool {
 		return !slices.ContainsFunc(hosts, func(host *p2p.Host) bool {
@@ -51,7 +51,7 @@ func TestJoinMeshThroughFullSeed(t *testing.T) {
 func TestRejoinMeshWhenSeedIsGone(t *testing.T) {
 	t.Parallel()
 	var restartedOptions p2p.Options
-	hosts := p2ptest.NewHosts(t, 3, selectMesh, func(index int, options *p2p.Options) {
+	hosts := p2ptest.NewHosts(t, 3, keepFirstSeed, func(index int, options *p2p.Options) {
 		if index == 2 {
 			options.Private, options.AddressBookPath = true, filepath.Join(t.TempDir(), "peers")
 			restartedOptions = *options
@@ -68,7 +68,7 @@ func TestRejoinMeshWhenSeedIsGone(t *testing.T) {
 func TestSentryInheritsPowerWhileConnected(t *testing.T) {
 	t.Parallel()
 	testChain := chaintest.NewChain(5, 7, 11)
-	hosts := p2ptest.NewHosts(t, 3, selectMesh, func(index int, options *p2p.Options) {
+	hosts := p2ptest.NewHosts(t, 3, keepFirstSeed, func(index int, options *p2p.Options) {
 		options.Validators = testChain.State.Validators
 		if index == 2 {
 			endorseByAll(options, testChain)
@@ -90,7 +90,7 @@ func TestSentryInheritsPowerWhileConnected(t *testing.T) {
 func TestCredentialProvesHeaviestKeys(t *testing.T) {
 	t.Parallel()
 	testChain := chaintest.NewChain(append(slices.Repeat([]int64{1}, 200), slices.Repeat([]int64{1000}, 60)...)...)
-	hosts := p2ptest.NewHosts(t, 2, selectMesh, func(index int, options *p2p.Options) {
+	hosts := p2ptest.NewHosts(t, 2, keepFirstSeed, func(index int, options *p2p.Options) {
 		options.Validators = testChain.State.Validators
 		if index == 0 {
 			endorseByAll(options, testChain)
@@ -116,7 +116,7 @@ func TestCredentialProvesHeaviestKeys(t *testing.T) {
 
 func TestRefuseCredentialThatRepeatsKey(t *testing.T) {
 	t.Parallel()
-	hosts := p2ptest.NewHosts(t, 1, selectMesh, func(_ int, options *p2p.Options) {
+	hosts := p2ptest.NewHosts(t, 1, keepFirstSeed, func(_ int, options *p2p.Options) {
 		endorseByAll(options, chaintest.NewChain(1))
 	})
 	runHosts(t, hosts)
@@ -127,7 +127,7 @@ func TestRefuseCredentialThatRepeatsKey(t *testing.T) {
 func TestMeshRefusesDisconnectedPeerForMinute(t *testing.T) {
 	t.Parallel()
 	var log logRecorder
-	hosts := p2ptest.NewHosts(t, 2, selectMesh, log.installAt(1))
+	hosts := p2ptest.NewHosts(t, 2, keepFirstSeed, log.installAt(1))
 	runHosts(t, hosts)
 	waitUntil(t, func() bool { return isConnected(hosts[0], hosts[1]) })
 	hosts[0].Disconnect(hosts[1].ID(), errors.New("invalid batch"))
@@ -139,7 +139,7 @@ func TestChangeKeysWhileRunning(t *testing.T) {
 	const keyCount = 300
 	testChain := chaintest.NewChain(slices.Repeat([]int64{1}, keyCount)...)
 	var endorsed p2p.Options
-	hosts := p2ptest.NewHosts(t, 2, selectMesh, func(index int, options *p2p.Options) {
+	hosts := p2ptest.NewHosts(t, 2, keepFirstSeed, func(index int, options *p2p.Options) {
 		if options.Validators = testChain.State.Validators; index == 0 {
 			endorsed = *options
 			endorseByAll(&endorsed, testChain)
@@ -162,7 +162,7 @@ func TestAppointmentAloneGetsNoSentry(t *testing.T) {
 	// Hosts 0 and 1 are a sentry and a validator. Host 2 has stake and appoints both, and so does host 3 without any.
 	testChain := chaintest.NewChain(5, 7)
 	hosts := p2ptest.NewHosts(t, 4, func(index int, options *p2p.Options) {
-		options.IsMesh, options.Validators = true, testChain.State.Validators
+		options.Validators = testChain.State.Validators
 		if index == 1 || index == 2 {
 			p2ptest.Endorse(options, testChain.Keys[testChain.State.Validators.At(index-1).PublicKey])
 		}

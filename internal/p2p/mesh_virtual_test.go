@@ -62,7 +62,7 @@ func (m *virtualMesh) startNode(node *virtualNode) {
 		environment.Logger, environment.FS = slog.New(slog.DiscardHandler), node.fileSystem
 		options := p2p.Options{
 			Config: p2p.DefaultConfig(), Key: node.key, ChainID: chaintest.ChainID, Environment: environment,
-			Validators: m.chain.State.Validators, IsMesh: true, AddressBookPath: "peers",
+			Validators: m.chain.State.Validators, AddressBookPath: "peers",
 		}
 		options.Listen, options.Seeds = node.Address, []string{p2p.FormatAddress(m.nodes[0].key.ID(), m.nodes[0].Address)}
 		p2ptest.Endorse(&options, m.chain.Keys[m.chain.Genesis.Validators[node.Validator-1].PublicKey])
@@ -186,7 +186,7 @@ func (m *virtualMesh) measurePhases() {
 	time.Sleep(phaseDuration)
 }
 
-// BenchmarkMeshTopology prints the figures of journal/mesh-topology.md.
+// BenchmarkMeshTopology prints the figures of journal/decisions/mesh-topology.md.
 func BenchmarkMeshTopology(b *testing.B) {
 	for _, name := range []string{"peak", "thousand-internet"} {
 		b.Run(name, func(b *testing.B) {

@@ -3,9 +3,7 @@ package p2p
 import "github.com/prometheus/client_golang/prometheus"
 
 var (
-	peersDescription  = prometheus.NewDesc("haltsafe_p2p_peers", "Connected peers.", nil, nil)
-	relaysDescription = prometheus.NewDesc("haltsafe_p2p_relays", "Responsive relays, this node included if it is one.",
-		nil, nil)
+	peersDescription    = prometheus.NewDesc("haltsafe_p2p_peers", "Connected peers.", nil, nil)
 	uplinkDescription   = prometheus.NewDesc("haltsafe_p2p_uplink_bytes_per_second", "Estimated uplink rate.", nil, nil)
 	messagesDescription = prometheus.NewDesc("haltsafe_p2p_messages_total", "Peer messages.",
 		[]string{"channel", "direction"}, nil)
@@ -19,7 +17,6 @@ var (
 func (h *Host) Collector() prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(peersDescription, prometheus.GaugeValue, float64(len(h.Peers())))
-		metrics <- prometheus.MustNewConstMetric(relaysDescription, prometheus.GaugeValue, float64(len(h.Relays())))
 		metrics <- prometheus.MustNewConstMetric(uplinkDescription, prometheus.GaugeValue, h.GetUplinkRate())
 		addCounter := func(description *prometheus.Desc, value uint64, labels ...string) {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labels...)

@@ -1,6 +1,8 @@
 package p2p
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,6 +15,8 @@ const (
 	maxUrgentDelay = 200 * time.Millisecond
 	// A message of up to maxUnpacedBytes is one packet, which is not worth a wait.
 	maxUnpacedBytes = 1400
+	// probedPeerCount peers get the pings that measure the uplink.
+	probedPeerCount = 2
 )
 
 // ticket is a message that waits for the uplink. The message itself is in the queue of its connection.
@@ -111,9 +115,38 @@ func (p *pacer) recordPong(pong pong) {
 	p.estimator.recordPong(pong)
 }
 
+// SetSchedulingDelay reports how long the process waits for a processor, which must not lower GetUplinkRate.
+func (h *Host) SetSchedulingDelay(delay time.Duration) {
+	h.pacer.mutex.Lock()
+	defer h.pacer.mutex.Unlock()
+	h.pacer.estimator.schedulingDelay = delay
+}
+
 // GetUplinkRate returns the estimated bytes per second that this node can send.
 func (h *Host) GetUplinkRate() float64 {
 	h.pacer.mutex.Lock()
 	defer h.pacer.mutex.Unlock()
 	return h.pacer.estimator.bytesPerSecond
+}
+
+func (h *Host) updateNearestPeers() {
+	var nearest []*connection
+	for _, conn := range h.listConnections() {
+		if conn.isResponsive() {
+			index, _ := slices.BinarySearchFunc(nearest, conn.getDistance(), func(other *connection, own time.Duration) int {
+				return cmp.Compare(other.getDistance(), own)
+			})
+			nearest = slices.Insert(nearest, index, conn)
+			nearest = nearest[:min(len(nearest), probedPeerCount)]
+		}
+	}
+	h.nearestPeers.Store(&nearest)
+}
+
+func (h *Host) pingNearestPeers(now time.Duration) {
+	if nearest := h.nearestPeers.Load(); nearest != nil {
+		for _, conn := range *nearest {
+			conn.sendPing(now)
+		}
+	}
 }

@@ -39,7 +39,8 @@ const (
 type rateEstimator struct {
 	bytesPerSecond float64
 	// noise is a moving average of negative delays. They show how much a busy processor at either end adds.
-	noise time.Duration
+	// schedulingDelay is how long this process has lately waited for a processor, which is no queue of the uplink.
+	noise, schedulingDelay time.Duration
 	// startedAt is zero between samples, and finishedAt until the second ping is sent.
 	startedAt, finishedAt time.Duration
 	sampleBytes           int
@@ -103,18 +104,18 @@ func (e *rateEstimator) recordPong(answer pong) {
 	// The ping may also have waited a round trip for the window of its own connection.
 	delay -= answer.minRoundTrip
 	estimate := rateIncrease * e.bytesPerSecond
-	switch {
-	case delay > delayTolerance+4*e.noise:
+	switch noise := max(4*e.noise, e.schedulingDelay); {
+	case delay > delayTolerance+noise:
 		measured := float64(e.sampleBytes) / (e.computeDuration(e.sampleBytes) + delay).Seconds()
 		estimate = max(rateDecrease*measured, maxRateDecrease*e.bytesPerSecond)
-	case 4*e.noise > delayTolerance || delay > delayTolerance: // The sample proves nothing, so return to the default.
+	case noise > delayTolerance || delay > delayTolerance: // The sample proves nothing, so return to the default.
 		estimate = min(estimate, max(initialBytesPerSecond, rateDecrease*e.bytesPerSecond))
 	case e.computeDuration(e.sampleBytes) < minIncreaseDuration:
 		estimate = e.bytesPerSecond
 	}
 	*e = rateEstimator{
 		bytesPerSecond: min(maxBytesPerSecond, max(min(minBytesPerSecond, e.bytesPerSecond), estimate)), noise: e.noise,
-		deliveredRates: e.deliveredRates,
+		schedulingDelay: e.schedulingDelay, deliveredRates: e.deliveredRates,
 	}
 }
 
@@ -129,7 +130,7 @@ func (e *rateEstimator) recordSamples(samples []linkSample) {
 	slices.SortFunc(samples, func(a, b linkSample) int { return cmp.Compare(a.queueDelay, b.queueDelay) })
 	switch rate := slices.Max(e.deliveredRates[:]); {
 	case len(samples) == 0:
-	case samples[len(samples)/4].queueDelay < saturationDelay:
+	case samples[len(samples)/4].queueDelay < saturationDelay+e.schedulingDelay:
 		if rate > usedShare*e.bytesPerSecond && e.bytesPerSecond < initialBytesPerSecond {
 			e.bytesPerSecond *= steadyIncrease
 		}

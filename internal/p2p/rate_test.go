@@ -37,6 +37,17 @@ func TestKeepDefaultRateOnBusyProcessor(t *testing.T) {
 	require.Equal(t, initialBytesPerSecond, estimator.bytesPerSecond)
 }
 
+func TestSchedulingDelayLowersNoUplinkRate(t *testing.T) {
+	for schedulingDelay, isLowered := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
+		steady := rateEstimator{bytesPerSecond: initialBytesPerSecond, schedulingDelay: schedulingDelay}
+		bursty := steady
+		steady.recordSamples([]linkSample{{queueDelay: 100 * time.Millisecond, bytesPerSecond: 1e6}})
+		sendBursts(t, &bursty, 1, 6e6, 0)
+		require.Equal(t, isLowered, steady.bytesPerSecond < initialBytesPerSecond)
+		require.Equal(t, isLowered, bursty.bytesPerSecond < initialBytesPerSecond)
+	}
+}
+
 // TestFollowUplinkUnderSteadyLoad sends to eight peers whose clocks differ, through a queue of at most 100 ms. The
 // first peer is always slow.
 func TestFollowUplinkUnderSteadyLoad(t *testing.T) {

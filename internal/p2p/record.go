@@ -14,7 +14,9 @@ import (
 // verifiedRecord is an address record with the identity that its signatures prove.
 type verifiedRecord struct {
 	*p2ppb.AddressRecord
-	Candidate
+	ID ID
+	// Endorser is the validator that has endorsed the node, or zero.
+	Endorser chain.Address
 }
 
 func getRecordSignBytes(chainID string, record *p2ppb.AddressRecord) []byte {

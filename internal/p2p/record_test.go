@@ -37,7 +37,8 @@ func TestRefuseRecordsWithOneForgedSignature(t *testing.T) {
 	require.NoError(t, err)
 	for index, record := range records {
 		validator, _ := chaintest.NewKey(fmt.Sprint(index))
-		require.Equal(t, Candidate{ID: ID(record.Id), Endorser: validator.Address()}, verified[index].Candidate)
+		require.Equal(t, ID(record.Id), verified[index].ID)
+		require.Equal(t, validator.Address(), verified[index].Endorser)
 	}
 	otherEndorsement, err := chain.DecodeEndorsement(records[0].Endorsement)
 	require.NoError(t, err)

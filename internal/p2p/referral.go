@@ -10,6 +10,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
+const (
+	// A joining node asks for referrals once a tick.
+	listRequestsPerSecond = 2
+	listRequestBurst      = 16
+)
+
 // newAddress returns the address of a node that has proved the keys of proved. Its referral proves only the first, so
 // that it stays small. The others count once the receiver has had a handshake with the node.
 func newAddress(record *verifiedRecord, proved *credential) overlay.Address {
@@ -110,6 +116,7 @@ func (m *meshTopology) loadAddresses(stored *p2ppb.AddressBookFile) error {
 	return err
 }
 
+// takeUnsavedAddresses returns nil if the stored addresses are recent enough.
 func (m *meshTopology) takeUnsavedAddresses() (stored *p2ppb.AddressBookFile) {
 	m.withSelector(func(time.Duration) {
 		if m.hasUnsavedRecords {

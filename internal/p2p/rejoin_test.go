@@ -1,7 +1,6 @@
 package p2p_test
 
 import (
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,26 +30,6 @@ func startHost(t *testing.T, options p2p.Options) *p2p.Host {
 	return host
 }
 
-func TestRejoinThroughEarlierPeersWhenSeedIsGone(t *testing.T) {
-	t.Parallel()
-	var restartedOptions p2p.Options
-	hosts := p2ptest.NewHosts(t, 3, func(index int, options *p2p.Options) {
-		if index == 2 {
-			options.Private = true
-			options.Seeds = options.Seeds[:1]
-			options.AddressBookPath = filepath.Join(t.TempDir(), "peers")
-			restartedOptions = *options
-		}
-	})
-	stops := p2ptest.Start(t, hosts[:2]...)
-	stopRestarted := p2ptest.RunInBackground(t, hosts[2].Run)
-	waitUntil(t, func() bool { return isConnected(hosts[2], hosts[1]) })
-	stops[0]()
-	stopRestarted()
-	restarted := startHost(t, restartedOptions)
-	waitUntil(t, func() bool { return isConnected(restarted, hosts[1]) })
-}
-
 func TestKeepAddressBookOfUnknownVersion(t *testing.T) {
 	t.Parallel()
 	var log logRecorder
@@ -64,27 +43,6 @@ func TestKeepAddressBookOfUnknownVersion(t *testing.T) {
 	stored, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, content, stored)
-}
-
-func TestRedialSeedThatKnowsNobody(t *testing.T) {
-	t.Parallel()
-	const seedIndex = p2p.MinRelayCount + 1
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	var partition p2ptest.Partition
-	seed := p2p.FormatAddress(p2ptest.DeriveKeys(t, seedIndex+1)[seedIndex].ID(), listener.Addr().String())
-	hosts := p2ptest.NewHosts(t, seedIndex+1, func(index int, options *p2p.Options) {
-		options.Seeds = append(options.Seeds, seed)
-		if index == seedIndex {
-			options.Seeds = nil
-			options.Environment.Network = boundNetwork{options.Environment.Network, listener}
-		}
-	}, partition.Install)
-	partition.Cut(func(first, _ int) bool { return first == seedIndex })
-	p2ptest.Start(t, hosts[:seedIndex]...)
-	p2ptest.RunInBackground(t, hosts[seedIndex].Run)
-	partition.Cut(nil)
-	p2ptest.WaitForRelays(t, hosts...)
 }
 
 func TestReportSharedNodeKeyToBothNodes(t *testing.T) {
@@ -116,9 +74,8 @@ func TestTalkOnlyToSentriesInSentryMode(t *testing.T) {
 	for _, host := range hosts {
 		p2ptest.RunInBackground(t, host.Run)
 	}
-	waitUntil(t, func() bool { return slices.Equal(stranger.GetValidatorPeers(validator.Address), []p2p.ID{sentry.ID()}) })
+	waitUntil(t, func() bool { return stranger.GetPeerPower(sentry.ID()) == validator.Power })
 	log.waitFor(t, "none of this node's sentries")
-	require.Equal(t, []p2p.ID{guarded.ID()}, sentry.GetForwardingPeers(validator.Address, stranger.ID()))
 	require.Len(t, guarded.Peers(), 1)
 	for _, peer := range sentry.Peers() {
 		require.Equal(t, peer.ID == guarded.ID(), peer.Address == "")

@@ -3,7 +3,6 @@ package p2p
 import (
 	"slices"
 	"sync"
-	"time"
 )
 
 // queueEntryOverhead is charged per message, so that empty messages cannot grow a queue without bound.
@@ -13,9 +12,6 @@ type queuedMessage struct {
 	entry *registration
 	// remainder is the part of the payload that no frame has carried yet.
 	remainder []byte
-	// expiry is the uptime of the host until which the first frame may leave, or zero.
-	expiry    time.Duration
-	isExpired bool
 }
 
 // sendQueue holds the unsent messages of one connection, first in, first out within a priority.
@@ -34,7 +30,7 @@ func (q *sendQueue) release(priority Priority, frameCount int) {
 }
 
 // push reports whether the message fitted in its channel's limit.
-func (q *sendQueue) push(entry *registration, payload []byte, expiry time.Duration) bool {
+func (q *sendQueue) push(entry *registration, payload []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queued, cost := q.queuedBytes[entry.channel], len(payload)+queueEntryOverhead
@@ -42,12 +38,12 @@ func (q *sendQueue) push(entry *registration, payload []byte, expiry time.Durati
 		return false
 	}
 	q.queuedBytes[entry.channel] += cost
-	q.messages[entry.Priority] = append(q.messages[entry.Priority], queuedMessage{entry, payload, expiry, false})
+	q.messages[entry.Priority] = append(q.messages[entry.Priority], queuedMessage{entry, payload})
 	return true
 }
 
 // popFrame returns the released message of the highest priority, and removes its next frame from the queue.
-func (q *sendQueue) popFrame(now time.Duration) (message queuedMessage, found bool) {
+func (q *sendQueue) popFrame() (message queuedMessage, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for priority, messages := range q.messages {
@@ -55,9 +51,6 @@ func (q *sendQueue) popFrame(now time.Duration) (message queuedMessage, found bo
 			continue
 		}
 		q.releasedFrames[priority]--
-		if first := &messages[0]; first.expiry != 0 {
-			first.isExpired, first.expiry = first.expiry < now, 0
-		}
 		message = messages[0]
 		if len(message.remainder) > maxFrameBytes {
 			messages[0].remainder = message.remainder[maxFrameBytes:]

@@ -17,7 +17,7 @@ func ReadBootClock() time.Duration {
 		return time.Duration(time.Now().UnixNano()) // The virtual clock is monotonic.
 	}
 	var now unix.Timespec
-	// unix.ClockGettime would wake the runtime's monitor thread at each event (journal/wake-ups.md).
+	// unix.ClockGettime would wake the runtime's monitor thread at each event (journal/decisions/wake-ups.md).
 	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	if errno != 0 {
 		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", errno))

@@ -24,6 +24,9 @@ type Environment struct {
 	Observer Observer
 	Logger   *slog.Logger
 	Overload *overload.Monitor
+	// RunInBackground runs work that no vote waits for, and returns after it. A process that runs nothing but a node
+	// sets it to RunAtLowPriority.
+	RunInBackground func(work func())
 }
 
 // Network opens TCP streams. A stream need not be a *net.TCPConn.
@@ -36,7 +39,7 @@ type Network interface {
 func NewProduction() Environment {
 	return Environment{
 		FS: vfs.Default, Network: tcpNetwork{}, Now: time.Now, Observer: NopObserver{}, Logger: slog.Default(),
-		Overload: &overload.Monitor{},
+		Overload: &overload.Monitor{}, RunInBackground: func(work func()) { work() },
 	}
 }
 

@@ -33,7 +33,7 @@ func (l *ledger) loadItems() error {
 // suspendItem precedes blocks whose transactions are unknown.
 func (l *ledger) suspendItem(suspended *item) {
 	l.withdrawItem(suspended)
-	suspended.local.checkedHeight, suspended.local.wasSuspended = l.height, true
+	suspended.local.checkedHeight, suspended.local.isSuspended, suspended.local.wasSuspended = l.height, true, true
 	l.suspendedCount++
 }
 

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -175,4 +177,13 @@ func TestReleasedFileOpensWholeAndInOrder(t *testing.T) {
 		require.Equal(t, expected, listEntryTexts(restarted.takeEntries()))
 		require.NoError(t, restarted.Close())
 	}
+}
+
+func TestSubmissionWaitsForTheFirstLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := openNode(t, newOptions(&plainApplication{}))
+		node.useLanes(func(lanes *testLanes) { lanes.err = lane.ErrLanePending })
+		time.AfterFunc(time.Second, func() { node.useLanes(func(lanes *testLanes) { lanes.err = nil }) })
+		node.submitAll("early")
+	})
 }

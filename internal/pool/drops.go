@@ -49,7 +49,7 @@ func (l *ledger) getStatus(hash chain.Hash) (status Status) {
 	defer l.mutex.Unlock()
 	if drop, isDropped := l.recentDrops.Peek(hash); isDropped {
 		status.Drop = &drop
-	} else if pending := l.byHash[hash]; pending != nil && pending.local != nil && pending.local.retryAt == 0 {
+	} else if pending := l.byHash.findItem(hash); pending != nil && pending.local != nil && pending.local.retryAt == 0 {
 		status.Transaction = pending.transaction
 	}
 	return status

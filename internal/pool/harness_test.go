@@ -133,9 +133,11 @@ type testLanes struct {
 	minPrice lane.Price
 	err      error
 	forged   []batch.LaneID
+	tips     lane.SpreadTips
 }
 
 func (l *testLanes) GetMinPrice() (lane.Price, error)           { return l.minPrice, l.err }
+func (l *testLanes) GetSpreadTips() lane.SpreadTips             { return l.tips }
 func (l *testLanes) ReportForgedBatch(id batch.LaneID)          { l.forged = append(l.forged, id) }
 func (l *testLanes) RemoveTransaction(sequence stream.Sequence) { l.origin.Remove(sequence) }
 func (l *testLanes) HandleCommit(commit lane.Commit)            { l.height = commit.Height }
@@ -144,6 +146,21 @@ func (l *testLanes) AppendTransaction(encoded []byte, _ lane.Price) stream.Seque
 	sequence := l.origin.Append(encoded)
 	l.sealed = append(l.sealed, l.origin.Seal(l.height)...)
 	return sequence
+}
+
+func (l *testLanes) GetResendBytes() int {
+	if l.minPrice > 0 {
+		return 0
+	}
+	return 1 << 20
+}
+
+func (l *testLanes) ResendTransactions(transactions [][]byte, _ lane.Price, height int64) {
+	resent := stream.NewOrigin(incarnationCount.Add(1))
+	for _, encoded := range transactions {
+		resent.Append(encoded)
+		l.sealed = append(l.sealed, resent.Seal(height)...)
+	}
 }
 
 // testNode is a pool without its background goroutines.
@@ -184,7 +201,9 @@ func openNodeOnHost(t testing.TB, options Options, host *p2p.Host) *testNode {
 	var err error
 	node.Pool, err = Open(options, Network{
 		Host: host, Post: node.postEvent, NewLanes: func(lane.Pool) lane.Service { return node.lanes },
-		OnBatch: func(batch.Reference, [][]byte, []chain.Hash) {}, ScaleDuration: new(mesh.Self).ScaleDuration,
+		Call:                  func(event func()) { node.useLanes(func(*testLanes) { event() }) },
+		OnBatch:               func(batch.Reference, [][]byte, []chain.Hash) {},
+		ScaleBackgroundPeriod: new(mesh.Self).ScaleBackgroundPeriod,
 	})
 	require.NoError(t, err)
 	node.SkipTo(newState(node.getBlocks().GetHeight()))
@@ -240,7 +259,8 @@ func (n *testNode) deliverEntries(entries ...lane.Entry) {
 
 // deliverTexts delivers another origin's entry in a lane of the given epoch.
 func (n *testNode) deliverTexts(epoch uint64, texts ...string) {
-	n.ledger.link.DeliverEntries(batch.Reference{Lane: batch.LaneID{Epoch: epoch}}, toLaneEntries(stream.Entry{
+	source := batch.Reference{Lane: batch.LaneID{Epoch: epoch}, Sequence: 1}
+	n.ledger.link.DeliverEntries(source, toLaneEntries(stream.Entry{
 		Incarnation: incarnationCount.Add(1), Height: n.state.Load().Height, Transactions: toBytes(texts...),
 	}))
 }
@@ -257,6 +277,7 @@ func (n *testNode) echoEntries() []lane.Entry {
 func (n *testNode) runWork() {
 	_ = n.resumeSuspended()
 	n.policy.processItems(n.t.Context(), false)
+	n.resendOverdue(n.t.Context())
 }
 
 func toBytes(texts ...string) (transactions [][]byte) {

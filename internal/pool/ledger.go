@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/pool/replay"
 	"github.com/haltsafe/haltsafe/internal/stream"
 	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
@@ -40,8 +41,12 @@ type item struct {
 	local *localRecord
 	// addedAt is the ledger's clock at the arrival.
 	addedAt int64
+	// firstSentAt and lastSentAt are the clock at the first and the last delivery. A resend also sets the latter.
+	firstSentAt, lastSentAt int64
 	// isDelivered is set once a batch has brought the transaction, so that other nodes have it too.
 	isDelivered, isRemoved bool
+	// firstBatch is the first of those batches, or nil.
+	firstBatch *batch.Reference
 	// wasSaved is set for another origin's transaction from before an orderly stop.
 	wasSaved bool
 	nonceFields
@@ -51,8 +56,10 @@ type item struct {
 // localRecord is what the origin keeps of a transaction.
 type localRecord struct {
 	logKey streamlog.Key
-	// sequence is zero while the transaction is suspended: it waits for the search of the blocks above checkedHeight.
-	sequence      stream.Sequence
+	// sequence is zero unless the transaction is in the node's stream.
+	sequence stream.Sequence
+	// isSuspended is set while it waits for the search of the blocks above checkedHeight.
+	isSuspended   bool
 	checkedHeight int64
 	// submittedAt is the ledger's clock when the lanes last got the transaction.
 	submittedAt int64
@@ -64,9 +71,15 @@ type localRecord struct {
 	isGapCharged bool
 }
 
-func (i *item) isSuspended() bool { return i.local != nil && i.local.sequence == 0 }
+func (i *item) isSuspended() bool { return i.local != nil && i.local.isSuspended }
 
-func (i *item) isSubmitted() bool { return i.local != nil && i.local.sequence != 0 && !i.isRemoved }
+func (i *item) isSubmitted() bool { return i.local != nil && !i.local.isSuspended && !i.isRemoved }
+
+func (i *item) markDelivered(source *batch.Reference, clock int64) {
+	if i.lastSentAt = clock; !i.isDelivered {
+		i.isDelivered, i.firstBatch, i.firstSentAt = true, source, clock
+	}
+}
 
 func (i *item) getBlockBytes() int { return len(i.transaction) + blockOverheadBytes }
 
@@ -93,13 +106,14 @@ type ledger struct {
 	mutex sync.Mutex
 	// items is in order of arrival, and localItems in that of the log. Both hold removed items until finishBlock.
 	items, localItems      []*item
-	byHash                 map[chain.Hash]*item
+	byHash                 itemIndex
 	totalUsage, localUsage usage
 	// suspendedCount includes the refusedCount that are reported as dropped.
 	suspendedCount, refusedCount int
 	log                          *streamlog.Log
 	dropLog
 	backlog
+	resendState
 	// clock counts the blocks that the node has followed. No proposer may have had its transactions for the others.
 	clock int64
 	// skippedHeight is that of the last SkipTo.
@@ -108,7 +122,7 @@ type ledger struct {
 }
 
 func newLedger(options Options, link *laneLink) *ledger {
-	l := &ledger{options: options, link: link, byHash: map[chain.Hash]*item{}, dropLog: newDropLog()}
+	l := &ledger{options: options, link: link, byHash: newItemIndex(), dropLog: newDropLog()}
 	l.log = streamlog.New(options.FS, options.FS.PathJoin(options.DataDirectory, LogDirectoryName), &l.mutex)
 	return l
 }
@@ -126,20 +140,33 @@ func (l *ledger) isHalfFull() bool { return 2*l.totalUsage.getMemoryBytes() > l.
 // addItem takes a transaction that is not pending, and must never be modified.
 func (l *ledger) addItem(transaction []byte, hash chain.Hash) *item {
 	added := &item{transaction: transaction, hash: hash, addedAt: l.clock}
-	l.items, l.byHash[hash] = append(l.items, added), added
+	l.items = append(l.items, added)
+	l.byHash.insertItem(added)
 	l.totalUsage.addItem(added, 1)
 	return added
 }
 
 // acceptItem makes this node an origin of accepted.
+// If the lanes have lately brought it to another site, they get it only once it is overdue.
 func (l *ledger) acceptItem(accepted *item, price lane.Price) {
-	l.markLocal(accepted, &localRecord{logKey: l.log.Add(accepted.transaction, l.height)})
+	l.markLocal(accepted, &localRecord{logKey: l.log.Add(accepted.transaction, l.height), submittedAt: l.clock})
+	if l.needsLane(accepted) {
+		l.submitItem(accepted, price)
+	} else {
+		l.withdrawItem(accepted)
+		l.recentDrops.Remove(accepted.hash)
+	}
 	accepted.addedAt = l.clock
-	l.submitItem(accepted, price)
+}
+
+// needsLane takes the pending item with a submission's hash, or nil.
+func (l *ledger) needsLane(known *item) bool {
+	return known == nil || !known.hasRemoteCopy() || l.getAge(known) >= sharedBlocks
 }
 
 // markLocal leaves marked suspended.
 func (l *ledger) markLocal(marked *item, record *localRecord) {
+	record.isSuspended = true
 	marked.local, l.localItems = record, append(l.localItems, marked)
 	l.localUsage.addItem(marked, 1)
 	l.suspendedCount++
@@ -157,13 +184,13 @@ func (l *ledger) submitItem(submitted *item, price lane.Price) {
 func (l *ledger) withdrawItem(withdrawn *item) {
 	if withdrawn.isSuspended() {
 		l.suspendedCount--
-	} else {
+	} else if withdrawn.local.sequence != 0 {
 		l.link.removeTransaction(withdrawn.local.sequence)
 	}
 	if withdrawn.local.retryAt != 0 {
 		l.refusedCount--
 	}
-	withdrawn.local.sequence, withdrawn.local.retryAt = 0, 0
+	withdrawn.local.sequence, withdrawn.local.retryAt, withdrawn.local.isSuspended = 0, 0, false
 }
 
 func (l *ledger) removeItem(removed *item) {
@@ -171,7 +198,7 @@ func (l *ledger) removeItem(removed *item) {
 		panic(fmt.Sprintf("transaction %v is removed twice", removed.hash))
 	}
 	removed.isRemoved = true
-	delete(l.byHash, removed.hash)
+	l.byHash.deleteItem(removed)
 	l.totalUsage.addItem(removed, -1)
 	if removed.local != nil {
 		l.withdrawItem(removed)
@@ -206,7 +233,7 @@ func (l *ledger) precheckSubmission(transaction []byte, hash chain.Hash) error {
 	if limit := min(l.getMaxTransactionBytes(), l.options.MaxTransactionBytes); len(transaction) > limit {
 		return fmt.Errorf("%w: %d bytes, limit is %d", ErrTooLarge, len(transaction), limit)
 	}
-	switch known := l.byHash[hash]; {
+	switch known := l.byHash.findItem(hash); {
 	case known == nil || known.local == nil:
 	case known.local.retryAt != 0:
 		l.removeItem(known) // Its client has been told of a drop, and now takes over.
@@ -239,10 +266,12 @@ func (l *ledger) findExpiry(pending *item) (reason DropReason, detail string) {
 
 // finishBlock follows all removals. It resets each index into items.
 func (l *ledger) finishBlock(state *chain.State, isCurrent bool) {
+	l.resendState = resendState{resendJitter: drawResendJitter()}
 	l.items = slices.DeleteFunc(l.items, func(pending *item) bool {
-		if pending.wasSaved && l.getAge(pending) >= savedDelayBlocks {
-			pending.isDelivered = true
+		if pending.wasSaved && !pending.isDelivered && l.getAge(pending) >= savedDelayBlocks {
+			pending.markDelivered(nil, l.clock)
 		}
+		l.hasOverdue = l.hasOverdue || isCurrent && l.isOverdue(pending)
 		if isCurrent && !pending.isRemoved && l.getAge(pending) == sharedBlocks {
 			pending.transaction = bytes.Clone(pending.transaction)
 		}

@@ -26,7 +26,7 @@ const (
 
 // delivery is one batch. hashes follows the transactions of all its entries.
 type delivery struct {
-	lane    batch.LaneID
+	source  *batch.Reference
 	entries []lane.Entry
 	hashes  []chain.Hash
 }
@@ -82,16 +82,27 @@ func listTransactions(entries []lane.Entry) (transactions [][]byte, byteCount in
 	return transactions, byteCount
 }
 
+type batchContent struct {
+	transactions [][]byte
+	hashes       []chain.Hash
+	byteCount    int
+}
+
+var contentCache = virtual.Cache[batchContent]{MaxCount: virtual.BatchResultCount}
+
 func (l *laneLink) DeliverEntries(source batch.Reference, entries []lane.Entry) {
 	virtual.Charge(virtual.LaneEntry, len(entries))
-	transactions, byteCount := listTransactions(entries)
-	hashes := hashTransactions(transactions)
-	l.network.OnBatch(source, transactions, hashes)
+	content, _ := contentCache.Get(func() (batchContent, error) {
+		transactions, byteCount := listTransactions(entries)
+		return batchContent{transactions, chain.HashEachTransaction(transactions), byteCount}, nil
+	}, source.Hash[:])
+	virtual.Charge(virtual.HashedTransaction, len(content.hashes))
+	l.network.OnBatch(source, content.transactions, content.hashes)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.inboxBytes <= maxInboxBytes {
-		l.inbox = append(l.inbox, delivery{source.Lane, slices.Clone(entries), hashes})
-		l.inboxBytes += byteCount + len(hashes)*itemOverheadBytes
+		l.inbox = append(l.inbox, delivery{&source, slices.Clone(entries), content.hashes})
+		l.inboxBytes += content.byteCount + len(content.hashes)*itemOverheadBytes
 	}
 	l.workSignal.Send()
 }
@@ -174,7 +185,7 @@ func (l *laneLink) applyChanges() {
 	}
 }
 
-// getMinPrice returns the lowest price that the lanes admit, or why they admit none.
+// getMinPrice returns the lowest price that the lanes admit, or why they admit none. It waits for a pending lane.
 func (l *laneLink) getMinPrice(ctx context.Context) (lane.Price, error) {
 	var minPrice lane.Price
 	result := make(chan error, 1)
@@ -187,13 +198,21 @@ func (l *laneLink) getMinPrice(ctx context.Context) (lane.Price, error) {
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	case err := <-result:
-		if errors.Is(err, lane.ErrCutOff) {
+		if errors.Is(err, lane.ErrLanePending) && platform.Sleep(ctx, cutOffCheckInterval) {
+			return l.getMinPrice(ctx)
+		} else if errors.Is(err, lane.ErrCutOff) {
 			return 0, fmt.Errorf("%w that answer, or no lane; use another node", ErrNoPeers)
 		} else if err != nil {
 			return 0, fmt.Errorf("%w: %w", ErrCongested, err)
 		}
 		return minPrice, nil
 	}
+}
+
+// getSpreadTips returns nil if the loop has stopped.
+func (l *laneLink) getSpreadTips() (tips lane.SpreadTips) {
+	l.network.Call(func() { tips = l.service.GetSpreadTips() })
+	return tips
 }
 
 func (l *laneLink) AcceptTransactions(last stream.Sequence) {
@@ -242,7 +261,7 @@ func (l *laneLink) waitForAcceptance(ctx context.Context, sequence stream.Sequen
 		if _, err := l.getMinPrice(ctx); errors.Is(err, ErrNoPeers) {
 			return fmt.Errorf("%w: %w", ErrNoBackup, err)
 		}
-		if time.Since(progressTime) > acceptanceTimeout {
+		if time.Since(progressTime) > acceptanceTimeout && l.watchAcceptance(sequence) != nil {
 			return fmt.Errorf("%w within %v", ErrNoBackup, acceptanceTimeout)
 		}
 	}

@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -33,6 +34,8 @@ type nonceFields struct {
 	// source is the lane that has first delivered an unverified item, or nil. isRepeated is set after a further delivery.
 	source     *batch.LaneID
 	isRepeated bool
+	// isReplicated is lane.Entry.IsReplicated of the first delivery that has it set, or else of the last, or nil.
+	isReplicated *atomic.Bool
 	// account is set once the item is indexed, and so are the fields below.
 	account     *account
 	nonce, cost uint64
@@ -47,6 +50,8 @@ type nonceFields struct {
 	// During selectItems, an item that can execute has isCandidate until the scan reaches it, and then isReached.
 	isCandidate, isReached bool
 }
+
+func (i *item) hasRemoteCopy() bool { return i.isReplicated != nil && i.isReplicated.Load() }
 
 // noncePool is the policy for a NonceApplication. Nonces give the order, so it ignores the links between entries.
 //
@@ -65,6 +70,8 @@ type noncePool struct {
 	verifiedCount, indexedCount int
 	// gapUsage counts the local items behind a nonce gap.
 	gapUsage usage
+	// overdueBytes is the size of a block whose transactions the last one should have taken.
+	overdueBytes int
 	// backlogPrice is the lowest that the local backlog admits.
 	backlogPrice lane.Price
 	// evictionQueue is built when the local limits are reached, at most once per block.
@@ -89,10 +96,10 @@ func (n *noncePool) processItems(_ context.Context, isProposer bool) {
 		n.receiveDeliveries()
 		return
 	}
-	n.verifyItems()
 	if isProposer {
-		n.indexItems(0)
+		n.indexAllItems()
 	} else {
+		n.verifyDueItems()
 		n.indexItems(indexAge)
 	}
 }
@@ -108,16 +115,21 @@ func (n *noncePool) receiveDeliveries() {
 	defer n.mutex.Unlock()
 	count := 0
 	for _, delivered := range n.link.takeDeliveries() {
-		source, hashes := new(delivered.lane), delivered.hashes
+		source, hashes := &delivered.source.Lane, delivered.hashes
+		n.byHash.prefetchItems(hashes)
 		for _, entry := range delivered.entries {
 			areObsolete := n.findObsolete(entry)
 			for index, transaction := range entry.Transactions {
-				known := n.byHash[hashes[index]]
+				known := n.byHash.findItem(hashes[index])
 				if known != nil {
-					known.isDelivered, known.isRepeated = true, true
+					known.markDelivered(delivered.source, n.clock)
+					if known.isRepeated = true; !known.hasRemoteCopy() {
+						known.isReplicated = entry.IsReplicated
+					}
 				} else if !n.isFull() && (areObsolete == nil || !areObsolete[index]) {
 					added := n.addItem(transaction, hashes[index])
-					added.isDelivered, added.source = true, source
+					added.markDelivered(delivered.source, n.clock)
+					added.source, added.isReplicated = source, entry.IsReplicated
 				}
 			}
 			hashes = hashes[len(entry.Transactions):]
@@ -188,7 +200,7 @@ func (n *noncePool) findMissingNonce(hash chain.Hash) *uint64 {
 	findNonce := func() *uint64 {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		if found := n.byHash[hash]; found != nil && found.isBehindGap() {
+		if found := n.byHash.findItem(hash); found != nil && found.isBehindGap() {
 			return new(found.account.gapNonce)
 		}
 		return nil

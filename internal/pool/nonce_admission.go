@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -31,7 +32,9 @@ const (
 
 var admittedResponse = &abcitypes.ResponseCheckTx{}
 
-func (n *noncePool) admitTransactions(ctx context.Context, transactions [][]byte, minPrice lane.Price) []Result {
+func (n *noncePool) admitTransactions(
+	ctx context.Context, transactions [][]byte, minPrice lane.Price, _ time.Time,
+) []Result {
 	results := make([]Result, 0, len(transactions))
 	for part := range slices.Chunk(transactions, checkBatchSize) {
 		select {
@@ -49,10 +52,12 @@ func (n *noncePool) admitBatch(transactions [][]byte, minPrice lane.Price) []Res
 	results, hashes := make([]Result, len(transactions)), hashTransactions(transactions)
 	var unchecked [][]byte
 	var indexes []int
+	n.receiveDeliveries()
 	n.mutex.Lock()
 	minPrice = max(minPrice, n.backlogPrice)
 	for index, transaction := range transactions {
-		if results[index].Err = n.precheckSubmission(transaction, hashes[index]); results[index].Err == nil {
+		results[index].Err = n.precheckSubmission(transaction, hashes[index])
+		if results[index].Err == nil && n.needsLane(n.byHash.findItem(hashes[index])) {
 			results[index].Err = n.precheckPrice(transaction, minPrice)
 		}
 		if results[index].Err == nil {
@@ -116,7 +121,7 @@ func (n *noncePool) admitTransaction(
 	if err != nil {
 		return Result{Err: err}
 	}
-	admitted, result := n.byHash[hash], Result{Err: ErrDuplicate}
+	admitted, result := n.byHash.findItem(hash), Result{Err: ErrDuplicate}
 	if admitted == nil {
 		admitted, result = n.addItem(bytes.Clone(transaction), hash), Result{Response: admittedResponse}
 	}

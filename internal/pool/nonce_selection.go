@@ -18,9 +18,10 @@ func (n *noncePool) reapItems(maxBytes int) (transactions [][]byte, hashes []cha
 		n.verifyMutex.Unlock()
 	}
 	n.indexItems(0)
+	tips := n.link.getSpreadTips()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	selected := n.selectItems(maxBytes)
+	selected := n.selectItems(maxBytes, tips)
 	transactions, hashes = make([][]byte, len(selected)), make([]chain.Hash, len(selected))
 	for index, next := range selected {
 		transactions[index], hashes[index] = next.transaction, next.hash
@@ -31,9 +32,9 @@ func (n *noncePool) reapItems(maxBytes int) (transactions [][]byte, hashes []cha
 // selectItems returns the items of the highest ranks that can execute, until they reach maxBytes. The last one may
 // exceed that, so that a large one is never skipped. They are in order of arrival, which keeps a batch's transactions
 // together in a proposal, except that each sender's are in nonce order. It takes linear time.
-func (n *noncePool) selectItems(maxBytes int) (selected []*item) {
+func (n *noncePool) selectItems(maxBytes int, tips lane.SpreadTips) (selected []*item) {
 	virtual.Charge(virtual.PooledTransaction, len(n.items))
-	minRank, remainingBytes := findMinRank(n.markCandidates(), maxBytes)
+	minRank, remainingBytes := findMinRank(n.markCandidates(tips), maxBytes)
 	for _, arrived := range n.items {
 		if !arrived.isCandidate {
 			continue
@@ -57,14 +58,14 @@ func (n *noncePool) selectItems(maxBytes int) (selected []*item) {
 
 // markCandidates marks one delivered item for each consecutive nonce that its sender can pay for. It returns their
 // size by rank.
-func (n *noncePool) markCandidates() (bytesByRank map[lane.Price]int) {
+func (n *noncePool) markCandidates(tips lane.SpreadTips) (bytesByRank map[lane.Price]int) {
 	bytesByRank = map[lane.Price]int{}
 	for _, owner := range n.accounts {
 		nonce, balance := owner.nextNonce, owner.balance
 		owner.selectedCount = 0
 		for _, next := range owner.items {
-			next.isCandidate, next.isReached = next.nonce == nonce && next.isDelivered && next.cost <= balance, false
-			if next.isCandidate {
+			next.isCandidate = next.nonce == nonce && next.isDelivered && next.cost <= balance && tips.Includes(next.firstBatch)
+			if next.isReached = false; next.isCandidate {
 				nonce, balance = nonce+1, balance-next.cost
 				bytesByRank[next.rank] += next.getBlockBytes()
 			}

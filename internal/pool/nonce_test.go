@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,7 @@ func TestReapInOrderOfArrivalAndNonceUpToGap(t *testing.T) {
 	require.Equal(t, []string{"2 0 0", "1 0 0"}, node.reapTexts(2*(5+blockOverheadBytes)))
 	node.echoEntries()
 	node.commitBlock("1 0 0", "1 1 9", "1 2 9", "2 0 0")
-	node.requireReap("4 0 0", "1 3 0")
+	node.requireReap("1 3 0", "4 0 0")
 
 	node.commitEmptyBlocks(lifetimeBlocks)
 	count, size := node.Size()
@@ -92,13 +93,27 @@ func TestEachSignatureIsVerifiedOnceAndNoStateIsRead(t *testing.T) {
 	require.EqualValues(t, 5, application.verifiedCount.Load())
 }
 
+func TestVerificationWaitsForFullBatchOrAge(t *testing.T) {
+	node, application := openNonceNode(t)
+	for nonce := range verifyBatchSize + 1 {
+		node.deliverTexts(1, fmt.Sprint(1, nonce, 0))
+	}
+	for range verifyAge {
+		node.runWork()
+		require.EqualValues(t, verifyBatchSize, application.verifiedCount.Load())
+		node.commitBlock()
+	}
+	node.runWork()
+	require.EqualValues(t, verifyBatchSize+1, application.verifiedCount.Load())
+}
+
 func TestProposalWaitsForNoBacklogOfSignatures(t *testing.T) {
 	node, _ := openNonceNode(t)
 	for nonce := range 2 * maxReapSignatures {
 		node.deliverTexts(1, fmt.Sprint(1, nonce, 0))
 	}
 	require.Len(t, node.reapTexts(1<<20), maxReapSignatures)
-	node.runWork()
+	node.policy.processItems(t.Context(), true)
 	require.Len(t, node.reapTexts(1<<20), 2*maxReapSignatures)
 }
 
@@ -325,6 +340,30 @@ func TestSecondOriginTakesOverADuplicate(t *testing.T) {
 	require.Equal(t, []string{"1 0 0"}, listEntryTexts(restarted.takeEntries()))
 }
 
+func TestReplicatedDuplicateCrossesNoLaneUntilOverdue(t *testing.T) {
+	node, _ := openNonceNode(t)
+	entries := toLaneEntries(stream.Entry{Incarnation: 1, Transactions: toBytes("1 0 0", "2 0 0", "3 0 0")})
+	entries[0].IsReplicated = new(atomic.Bool)
+	node.deliverEntries(entries...)
+	node.runWork()
+	entries[0].IsReplicated.Store(true)
+	require.ErrorIs(t, node.submitText("1 0 0").Err, ErrDuplicate)
+	require.ErrorIs(t, node.submitText("2 0 0").Err, ErrDuplicate)
+	require.NoError(t, node.Replicate(t.Context(), nil))
+	require.Empty(t, node.takeEntries())
+	restarted := node.restartAfterPowerLoss()
+	restarted.runWork()
+	require.Equal(t, []string{"1 0 0", "2 0 0"}, listEntryTexts(restarted.takeEntries()))
+
+	node.commitBlock("2 0 0")
+	for range sharedBlocks {
+		node.commitBlock()
+	}
+	require.Equal(t, []string{"1 0 0"}, listEntryTexts(node.takeEntries()))
+	require.ErrorIs(t, node.submitText("3 0 0").Err, ErrDuplicate)
+	require.Equal(t, []string{"3 0 0"}, listEntryTexts(node.takeEntries()), "an old copy proves nothing")
+}
+
 func TestHalfFullPoolEvictsGapsAndLowFeesOfOtherOrigins(t *testing.T) {
 	const size, maxBlockBytes = 5000, 16_000
 	node, _ := openNonceNode(t, func(options *Options) { options.MaxBytes = maxBlockBytes })
@@ -379,7 +418,7 @@ func TestRandomSchedulesProposeOnlyWhatExecutes(t *testing.T) {
 				block := node.reapTexts(int64(random.IntN(300)))
 				node.commitBlock(block...)
 				for _, committed := range block {
-					require.Nil(t, node.ledger.byHash[hashText(committed)], "seed=%d", seed)
+					require.Nil(t, node.ledger.byHash.findItem(hashText(committed)), "seed=%d", seed)
 					require.Nil(t, node.GetStatus(hashText(committed)).Drop, "seed=%d", seed)
 				}
 			case 1, 2, 3:
@@ -390,5 +429,19 @@ func TestRandomSchedulesProposeOnlyWhatExecutes(t *testing.T) {
 			}
 			requireConsistentAccounts(t, node.policy.(*noncePool))
 		}
+	}
+}
+
+func TestBlockTakesOnlyBatchesThatHaveSpread(t *testing.T) {
+	withNonces, _ := openNonceNode(t)
+	plain, _ := openPlainNode(t)
+	for node, expected := range map[*testNode][]string{withNonces: {"1 0 0", "2 0 0"}, plain: {"1 0 0"}} {
+		node.deliverTexts(1, "1 0 0")
+		node.deliverTexts(2, "1 1 0")
+		node.deliverTexts(1, "1 2 0", "2 0 0")
+		node.useLanes(func(lanes *testLanes) { lanes.tips = lane.SpreadTips{{Epoch: 1}: 1, {Epoch: 2}: 0} })
+		node.requireReap(expected...)
+		node.useLanes(func(lanes *testLanes) { lanes.tips[batch.LaneID{Epoch: 2}] = 1 })
+		node.requireReap("1 0 0", "1 1 0", "1 2 0", "2 0 0")
 	}
 }

@@ -13,12 +13,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
-const (
-	// gapLifetimeBlocks is how long an item waits behind a nonce gap, unless it was suspended.
-	gapLifetimeBlocks = 60
-	// An origin submits an item again if blocks have passed it over for minResendBlocks, and then at twice its age.
-	minResendBlocks = 6
-)
+// gapLifetimeBlocks is how long an item waits behind a nonce gap, unless it was suspended.
+const gapLifetimeBlocks = 60
 
 func (n *noncePool) skipBlocks(state *chain.State) {
 	n.applyBlock(state, Block{}, false)
@@ -32,9 +28,10 @@ func (n *noncePool) applyBlock(state *chain.State, block Block, isCurrent bool) 
 	defer n.mutex.Unlock()
 	n.startBlock(state, isCurrent)
 	blockBytes := 0
+	n.byHash.prefetchItems(block.Hashes)
 	for index, hash := range block.Hashes {
 		blockBytes += len(block.Transactions[index])
-		found := n.byHash[hash]
+		found := n.byHash.findItem(hash)
 		if found != nil && n.application.ClassifyCode(block.Results[index].Code) != fastpath.ClassSkipped {
 			n.commitItem(found)
 		}
@@ -43,8 +40,8 @@ func (n *noncePool) applyBlock(state *chain.State, block Block, isCurrent bool) 
 	n.dropObsolete()
 	n.advanceAccounts()
 	n.evictExcess()
-	if isCurrent {
-		n.resendOverdue(max(blockBytes/2, n.maxBlockBytes/16))
+	if n.overdueBytes = max(blockBytes/2, n.maxBlockBytes/16); isCurrent {
+		n.resubmitOverdue()
 	}
 	n.finishBlock(state, isCurrent)
 	n.verifiedCount, n.indexedCount, n.backlogPrice = 0, 0, 0
@@ -130,7 +127,7 @@ func (n *noncePool) evictExcess() {
 		return
 	}
 	isKept := map[*item]bool{}
-	for _, kept := range n.selectItems(n.totalUsage.bytes * 3 / 4) {
+	for _, kept := range n.selectItems(n.totalUsage.bytes*3/4, nil) {
 		isKept[kept] = true
 	}
 	for _, owner := range n.accounts {
@@ -143,9 +140,9 @@ func (n *noncePool) evictExcess() {
 	}
 }
 
-// resendOverdue submits the old local items again that a block of blockBytes would take. The proposers lack them, for
-// example after a restart or a partition.
-func (n *noncePool) resendOverdue(blockBytes int) {
+// resubmitOverdue moves the old local items that a block of overdueBytes would take to the end of the node's stream.
+// Unlike a resend, that competes for full lanes by price.
+func (n *noncePool) resubmitOverdue() {
 	isOverdue := func(pending *item) bool {
 		return pending.isSubmitted() && pending.isDelivered && pending.rank != gapRank &&
 			n.clock-pending.local.submittedAt >= max(minResendBlocks, pending.local.submittedAt-pending.addedAt)
@@ -153,7 +150,7 @@ func (n *noncePool) resendOverdue(blockBytes int) {
 	if !slices.ContainsFunc(n.localItems, isOverdue) {
 		return
 	}
-	for _, selected := range n.selectItems(blockBytes) {
+	for _, selected := range n.selectItems(n.overdueBytes, nil) {
 		if isOverdue(selected) {
 			n.submitItem(selected, selected.price)
 		}

@@ -12,8 +12,35 @@ import (
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 )
 
-// verifyBatchSize is the size beyond which a batch of signatures gets hardly cheaper.
-const verifyBatchSize = 2048
+const (
+	// verifyBatchSize is the size beyond which a batch of signatures gets hardly cheaper.
+	verifyBatchSize = 4096
+	// verifyAge is the age at which an item is verified although its batch is not full, and no block has needed it.
+	verifyAge = 2
+)
+
+// verifyDueItems leaves the recent items of an incomplete batch to findVerified.
+func (n *noncePool) verifyDueItems() {
+	for n.receiveDeliveries(); n.isVerificationDue() && n.verifyNextItems(); {
+	}
+}
+
+func (n *noncePool) isVerificationDue() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	remaining := n.skipVerified()
+	return len(remaining) >= verifyBatchSize || len(remaining) > 0 && n.getAge(remaining[0]) >= verifyAge
+}
+
+func (i *item) needsVerification() bool { return !i.isVerified && !i.isRemoved && !i.isSuspended() }
+
+// skipVerified returns the items from the first that needs verification. It requires the mutex.
+func (n *noncePool) skipVerified() []*item {
+	for n.verifiedCount < len(n.items) && !n.items[n.verifiedCount].needsVerification() {
+		n.verifiedCount++
+	}
+	return n.items[n.verifiedCount:]
+}
 
 // verifyItems verifies what the lanes have delivered so far.
 func (n *noncePool) verifyItems() {
@@ -45,9 +72,10 @@ func (n *noncePool) findVerified(hashes []chain.Hash) []bool {
 	markVerified := func() (isAnyWaiting bool) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
+		n.byHash.prefetchItems(hashes)
 		for index, hash := range hashes {
 			if !areVerified[index] {
-				found := n.byHash[hash]
+				found := n.byHash.findItem(hash)
 				areVerified[index] = found != nil && found.isVerified
 				isAnyWaiting = isAnyWaiting || found != nil && !found.isVerified
 			}
@@ -65,14 +93,15 @@ func (n *noncePool) findVerified(hashes []chain.Hash) []bool {
 func (n *noncePool) listUnverified(maxCount int) (unverified []*item, transactions [][]byte) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, next := range n.items[n.verifiedCount:] {
+	remaining := n.skipVerified()
+	capacity := min(len(remaining), maxCount)
+	unverified, transactions = make([]*item, 0, capacity), make([][]byte, 0, capacity)
+	for _, next := range remaining {
 		if len(unverified) == maxCount {
 			break
 		}
-		if !next.isVerified && !next.isRemoved && !next.isSuspended() {
+		if next.needsVerification() {
 			unverified, transactions = append(unverified, next), append(transactions, next.transaction)
-		} else if len(unverified) == 0 {
-			n.verifiedCount++
 		}
 	}
 	return unverified, transactions
@@ -122,7 +151,7 @@ func (n *noncePool) checkEntries(entries []lane.Entry) []lane.Verdict {
 		verdict.IsValid = !slices.Contains(areValid[offset:end], false)
 		verdict.Price = computeEntryPrice(entry.Transactions, admissions[offset:end])
 		for index := offset; verdict.IsValid && index < end; index++ {
-			if known := n.byHash[hashes[index]]; known != nil {
+			if known := n.byHash.findItem(hashes[index]); known != nil {
 				known.isVerified = true
 			} else if !n.isFull() {
 				n.addItem(transactions[index], hashes[index]).isVerified = true

@@ -63,11 +63,12 @@ type Options struct {
 type Network struct {
 	// Host must not be running yet.
 	Host *p2p.Host
-	// Post runs an event in the loop of the lanes, in order. It never blocks.
-	Post     func(event func())
-	NewLanes func(lane.Pool) lane.Service
-	// ScaleDuration lengthens a period while the process lacks CPU time.
-	ScaleDuration func(time.Duration) time.Duration
+	// Post runs an event in the loop of the lanes, in order. It never blocks. Call also waits for the event, unless the
+	// loop has stopped.
+	Post, Call func(event func())
+	NewLanes   func(lane.Pool) lane.Service
+	// ScaleBackgroundPeriod lengthens a period while the process lacks CPU time.
+	ScaleBackgroundPeriod func(time.Duration) time.Duration
 	// OnBatch gets all transactions of each delivered batch, within the loop. It may keep the slices, but not modify them.
 	OnBatch func(source batch.Reference, transactions [][]byte, hashes []chain.Hash)
 }
@@ -86,12 +87,14 @@ type policy interface {
 	// processItems does the background work on what the lanes have delivered.
 	processItems(ctx context.Context, isProposer bool)
 	checkEntries(entries []lane.Entry) []lane.Verdict
-	// admitTransactions takes a client's transactions. The lanes have room for those that pay minPrice.
-	admitTransactions(ctx context.Context, transactions [][]byte, minPrice lane.Price) []Result
+	// admitTransactions takes part of a request from startTime. The lanes have room for those that pay minPrice.
+	admitTransactions(ctx context.Context, transactions [][]byte, minPrice lane.Price, startTime time.Time) []Result
 	checkTransaction(ctx context.Context, transaction []byte) Result
 	// resumeItems submits, commits or refuses each of the suspended items, unless the pool has skipped blocks meanwhile.
 	// It fails if they must wait.
 	resumeItems(suspended []suspendedItem, skippedHeight int64) error
+	// listOverdue returns the items to resend, in order. No block up to height holds them.
+	listOverdue(ctx context.Context) (overdue []*item, height int64)
 	findVerified(hashes []chain.Hash) []bool
 	reapItems(maxBytes int) ([][]byte, []chain.Hash)
 	applyBlock(state *chain.State, block Block, isCurrent bool)
@@ -151,11 +154,12 @@ func (p *Pool) Run(ctx context.Context) error {
 		if p.resumeSuspended() != nil {
 			link.workSignal.Send()
 		}
-		pause, isProposer := link.network.ScaleDuration(workPause), p.isProposer()
+		pause, isProposer := link.network.ScaleBackgroundPeriod(workPause), p.isProposer()
 		if isProposer {
 			pause = proposerWorkPause
 		}
 		p.policy.processItems(ctx, isProposer)
+		p.resendOverdue(ctx)
 		platform.Sleep(ctx, pause)
 	}
 	return nil

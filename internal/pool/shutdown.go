@@ -78,11 +78,10 @@ func (l *ledger) loadPeerRecords() ([]streamlog.Record, error) {
 func (l *ledger) addPeerItems(records []streamlog.Record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	savedStream := []uint64{0}
 	for _, record := range records {
-		if hash := sha256.Sum256(record.Transaction); record.Height >= l.height && l.byHash[hash] == nil {
+		if hash := sha256.Sum256(record.Transaction); record.Height >= l.height && l.byHash.findItem(hash) == nil {
 			added := l.addItem(record.Transaction, hash)
-			added.wasSaved, added.streams = true, savedStream
+			added.wasSaved, added.streams = true, unbatchedStream
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane"
+	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 	"github.com/haltsafe/haltsafe/internal/stream"
 )
@@ -39,6 +40,7 @@ type receivedEntry struct {
 	height       int64
 	// incarnation has one element.
 	incarnation []uint64
+	source      *batch.Reference
 }
 
 // copyTransactions keeps a waiting entry from retaining its batch.
@@ -104,14 +106,14 @@ func (s *streamPool) receiveDeliveries() {
 		for _, entry := range delivered.entries {
 			count := len(entry.Transactions)
 			s.receiveEntry(entry, receivedEntry{entry.Transactions, delivered.hashes[:count], entry.Height,
-				[]uint64{entry.Incarnation}})
+				[]uint64{entry.Incarnation}, delivered.source})
 			delivered.hashes = delivered.hashes[count:]
 		}
 	}
 }
 
 // receiveEntry discards an entry for which the pool lacks room or blocks. Its successors wait until it has committed,
-// or until its origin starts the stream again.
+// or until they are resent.
 func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -134,13 +136,14 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 			return
 		}
 		for index, hash := range next.hashes {
-			known := s.byHash[hash]
+			known := s.byHash.findItem(hash)
 			if known == nil {
 				known = s.addItem(next.transactions[index], hash)
 			} else if known.local == nil {
-				known.addedAt = s.clock // Its origin's clock may be behind.
+				// Its origin's clock may be behind, and its sender has just found it valid.
+				known.addedAt, known.refusalCount = s.clock, min(known.refusalCount, 1)
 			}
-			known.isDelivered = true
+			known.markDelivered(next.source, s.clock)
 			known.addStream(next.incarnation)
 		}
 	}
@@ -150,7 +153,7 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 // releases the mutex while it searches.
 func (s *streamPool) removeCommitted(received *receivedEntry) (isComplete bool) {
 	for received.height < s.height {
-		remaining := receivedEntry{height: s.height, incarnation: received.incarnation}
+		remaining := receivedEntry{height: s.height, incarnation: received.incarnation, source: received.source}
 		s.mutex.Unlock()
 		var err error
 		for index := 0; index < len(received.hashes) && err == nil; index++ {
@@ -177,7 +180,7 @@ func (s *streamPool) applyBlock(state *chain.State, block Block, isCurrent bool)
 	s.emptyBlockCount++
 	var committed []*item
 	for _, hash := range block.Hashes {
-		if found := s.byHash[hash]; found != nil {
+		if found := s.byHash.findItem(hash); found != nil {
 			committed, s.emptyBlockCount = append(committed, found), 0
 			s.commitItem(found)
 		}
@@ -232,12 +235,26 @@ func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
 			s.dropItem(pending, DropInvalid, exceededLimitsDetail)
 		case isHalfFull && pending.local == nil && pending.refusalCount > 0:
 			s.removeItem(pending)
+		case pending.isSubmitted() && s.clock-pending.local.submittedAt >= sharedBlocks:
+			s.unblockSuccessors(pending)
 		}
 	}
 	s.receiver.ExpireBelow(s.clock - lifetimeBlocks)
 	s.finishBlock(state, isCurrent)
 	s.resetChecks(state.Params.BlockInterval())
 	s.isCongested = s.findCongestion(s.listWaitingLocalItems, s.getAge) != nil
+}
+
+// unblockSuccessors keeps an old local item from delaying others. If no batch has brought it, a block carries it.
+// If it is refused, it leaves the node's stream, whose later entries a restarted proposer can then release.
+func (s *streamPool) unblockSuccessors(old *item) {
+	if !old.isDelivered {
+		old.markDelivered(nil, s.clock)
+		old.addStream(unbatchedStream)
+	}
+	if old.refusalCount > 0 {
+		s.withdrawItem(old)
+	}
 }
 
 // listWaitingLocalItems leaves out what proposers have refused or omitted. If that is most of the recent

@@ -27,10 +27,12 @@ func (s *streamPool) checkTransaction(ctx context.Context, transaction []byte) R
 	return callCheckTx(ctx, s.options.Application, transaction, abcitypes.CheckTxType_New)
 }
 
-// admitTransactions checks a refused transaction again if others arrive within propagationTimeout of the call. Behind a
-// load balancer, another node may just have accepted its predecessor.
-func (s *streamPool) admitTransactions(ctx context.Context, transactions [][]byte, minPrice lane.Price) []Result {
-	deadline, results := time.Now().Add(s.propagationTimeout), make([]Result, len(transactions))
+// admitTransactions checks a refused transaction again if others arrive within propagationTimeout of startTime. Behind
+// a load balancer, another node may just have accepted its predecessor.
+func (s *streamPool) admitTransactions(
+	ctx context.Context, transactions [][]byte, minPrice lane.Price, startTime time.Time,
+) []Result {
+	deadline, results := startTime.Add(s.propagationTimeout), make([]Result, len(transactions))
 	s.receiveDeliveries()
 	for index, transaction := range transactions {
 		for pause := minRetryPause; ; pause *= 2 {
@@ -99,7 +101,7 @@ func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, a
 		return Result{Err: fmt.Errorf("%w: gas_wanted is %d, max_gas is %d",
 			ErrTooLarge, result.Response.GasWanted, s.maxBlockGas)}
 	}
-	admitted := s.byHash[hash]
+	admitted := s.byHash.findItem(hash)
 	if admitted == nil {
 		admitted = s.addItem(bytes.Clone(transaction), hash)
 	}
@@ -112,7 +114,7 @@ func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, a
 func (s *streamPool) precheckLimits(transaction []byte, hash chain.Hash, areLanesFull bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch known := s.byHash[hash]; {
+	switch known := s.byHash.findItem(hash); {
 	case areLanesFull || s.isFull():
 		return fmt.Errorf("%w: other transactions fill the next blocks", ErrCongested)
 	case s.isCongested:

@@ -16,8 +16,6 @@ const (
 	// After promptRetryCount refusals, an item is checked only once in retryIntervalBlocks.
 	promptRetryCount    = 8
 	retryIntervalBlocks = 16
-	// resumedGraceBlocks is how long an origin keeps a refused item that was suspended, as its predecessors may be.
-	resumedGraceBlocks = 20
 	// The pause between two checks of a refused transaction doubles from minRetryPause.
 	minRetryPause = 10 * time.Millisecond
 )
@@ -27,7 +25,7 @@ const (
 type checkState struct {
 	// checkMutex is held for each CheckTx, and from Commit through Update. It is taken before the ledger's mutex.
 	checkMutex sync.Mutex
-	// The application has seen the first checkedCount items since Commit, except for those that it often refused.
+	// The application has seen the first checkedCount items since Commit, except for the excluded and the often refused.
 	checkedCount int
 	// retriedAt is the clock at the last check of those.
 	retriedAt    int64
@@ -50,6 +48,13 @@ func (s *streamPool) resetChecks(blockInterval time.Duration) {
 	s.checkedCount, s.checkTimeout = 0, max(minCheckTimeout, blockInterval/4)
 	s.refused, s.retries = nil, nil
 	s.validCount++
+}
+
+// isExcluded reports whether proposals no longer wait for a suspended item, which a skipped block may hold. The
+// application does not see it either, and therefore refuses what depends on it.
+func (s *streamPool) isExcluded(pending *item) bool {
+	return pending.isSuspended() && !pending.isDelivered &&
+		(pending.local.retryAt != 0 || s.getAge(pending) >= sharedBlocks)
 }
 
 // lockForCommit waits for at most one CheckTx, so a large pool delays no block.
@@ -119,7 +124,7 @@ func (s *streamPool) findUncheckedItem() *item {
 		s.retriedAt = s.clock
 	}
 	for ; s.checkedCount < len(s.items); s.checkedCount++ {
-		if next := s.items[s.checkedCount]; !next.isRemoved && next.checkedFor <= s.height &&
+		if next := s.items[s.checkedCount]; !next.isRemoved && !s.isExcluded(next) && next.checkedFor <= s.height &&
 			(next.refusalCount < promptRetryCount || next.local != nil || s.retriedAt == s.clock) {
 			return next
 		}
@@ -168,7 +173,8 @@ func (s *streamPool) applyCheck(checked *item, response *abcitypes.ResponseCheck
 		return
 	}
 	checked.refusalCount = min(checked.refusalCount+1, promptRetryCount)
-	if checked.isSubmitted() && (!checked.local.wasSuspended || s.clock-checked.local.submittedAt >= resumedGraceBlocks) {
+	// An item that was suspended stays for its lifetime, since its predecessors may still be on another origin's disk.
+	if checked.isSubmitted() && !checked.local.wasSuspended {
 		s.dropItem(checked, DropInvalid, describeCode(response.Code, response.Log))
 	}
 }

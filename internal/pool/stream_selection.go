@@ -19,6 +19,9 @@ const (
 	maxStreamCount = 16
 )
 
+// unbatchedStream stands for the unknown stream of an item that blocks take without a batch.
+var unbatchedStream = []uint64{0}
+
 // addStream takes a slice of one incarnation, which items share.
 func (i *item) addStream(incarnation []uint64) {
 	if i.streams == nil {
@@ -30,6 +33,18 @@ func (i *item) addStream(incarnation []uint64) {
 
 func (s *streamPool) isProposable(pending *item) bool {
 	return !pending.isRemoved && pending.isDelivered && pending.refusalCount == 0 && pending.gas <= s.maxBlockGas
+}
+
+// isAwaited reports whether a block must end before pending. CheckTx may have accepted a later item only because of
+// one that no batch has brought yet. One that was excluded from this block's checks still precedes its origin's others.
+func (s *streamPool) isAwaited(pending *item) bool {
+	if pending.isRemoved || pending.refusalCount > 0 {
+		return false
+	}
+	if pending.checkedFor <= s.height {
+		return !s.isExcluded(pending)
+	}
+	return !pending.isDelivered
 }
 
 // streamShares gives a block a prefix of each stream.
@@ -81,10 +96,12 @@ func (s *streamShares) takeItem(next *item) bool {
 	return true
 }
 
-// reapItems takes only checked items, and checks more while there is time.
+// reapItems takes only checked items, and checks more while there is time. It stops at the first that is awaited or
+// has not spread, on which a later item of any origin may depend.
 func (s *streamPool) reapItems(maxBytes int) (transactions [][]byte, hashes []chain.Hash) {
 	startTime := time.Now()
 	s.receiveDeliveries()
+	tips := s.link.getSpreadTips()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	height, maxGas, shares := s.height, s.maxBlockGas, s.computeShares(maxBytes)
@@ -104,10 +121,13 @@ func (s *streamPool) reapItems(maxBytes int) (transactions [][]byte, hashes []ch
 			continue
 		}
 		next := s.items[index]
+		if s.isAwaited(next) {
+			break
+		}
 		if index++; !s.isProposable(next) || !shares.takeItem(next) {
 			continue
 		}
-		if maxGas -= next.gas; maxGas < 0 {
+		if maxGas -= next.gas; maxGas < 0 || !tips.Includes(next.firstBatch) {
 			break
 		}
 		maxBytes -= next.getBlockBytes()

@@ -256,6 +256,74 @@ func TestSequencesOfDifferentOriginsAreCheckedInAnOrderThatPasses(t *testing.T) 
 	node.requireReap("0", "1", "2", "3", "4", "5")
 }
 
+// The proposer's CheckTx has accepted the successor only because it had seen the predecessor.
+func TestProposalEndsBeforeAnUndeliveredPredecessor(t *testing.T) {
+	t.Run("saved by an orderly stop", func(t *testing.T) {
+		node := openNode(t, newOptions(&sequenceApplication{}))
+		node.deliverTexts(1, "0")
+		node.HandOver(t.Context())
+		node = node.restartAfterPowerLoss()
+		node.deliverTexts(2, "1")
+		node.requireReap()
+		node.commitEmptyBlocks(savedDelayBlocks)
+		node.requireReap("0", "1")
+	})
+	t.Run("accepted by the proposer", func(t *testing.T) {
+		node := openNode(t, newOptions(&sequenceApplication{}))
+		node.deliverTexts(1, "0")
+		node.submitAll("1")
+		node.deliverTexts(2, "2")
+		node.requireReap("0")
+		node.echoEntries()
+		node.requireReap("0", "1", "2")
+	})
+}
+
+func TestBlockCarriesAPredecessorThatNoBatchBrings(t *testing.T) {
+	node := openNode(t, newOptions(&sequenceApplication{}))
+	node.submitAll("0")
+	node.deliverTexts(1, "1")
+	node.commitEmptyBlocks(sharedBlocks - 1)
+	node.requireReap()
+	node.commitBlock()
+	node.requireReap("0", "1")
+}
+
+func TestSuspendedPredecessorMakesNoSuccessorValid(t *testing.T) {
+	application := &sequenceApplication{}
+	node := openNode(t, newOptions(application))
+	node.acceptAll("0")
+	node.getBlocks().AddBlock(2) // Block 1 is missing, and may hold the first transaction.
+	node.SkipTo(newState(2))
+	node.deliverTexts(1, "1")
+	for range sharedBlocks + 1 {
+		node.commitBlock()
+		node.runWork()
+		node.requireReap()
+	}
+	node.getBlocks().AddBlock(1)
+	node.runWork()
+	node.echoEntries()
+	node.requireReap()
+	node.commitBlock()
+	node.requireReap("0", "1")
+}
+
+func TestNewTransactionDoesNotPassOneThatResumesLate(t *testing.T) {
+	node, _ := openPlainNode(t)
+	node.acceptAll("old")
+	node.getBlocks().AddBlock(2)
+	node.SkipTo(newState(2))
+	node.deliverTexts(1, "other")
+	node.commitEmptyBlocks(sharedBlocks)
+	node.requireReap("other")
+	node.getBlocks().AddBlock(1)
+	node.acceptAll("new")
+	node.requireReap()
+	node.commitBlock()
+	node.requireReap("old", "other", "new")
+}
+
 // hookedApplication accepts every transaction once it has run.
 type hookedApplication func()
 
@@ -328,6 +396,10 @@ func (s *orderSimulation) runStep(step int) {
 		}
 	case choice >= 33 && choice < 39:
 		s.commitBlock(node, s.random.IntN(30), true)
+		for _, holder := range s.nodes {
+			holder.runWork()
+			s.publishEntries(holder)
+		}
 	case choice == 39:
 		s.restartNode(index)
 	}
@@ -375,4 +447,45 @@ func TestRandomSchedulesCommitEachOriginsTransactionsOnceAndInOrder(t *testing.T
 			}), "seed=%d", seed)
 		}
 	}
+}
+
+// After a power loss everywhere, sequences that are spread over origins return one origin at a time.
+func TestRestartedOriginKeepsARefusedTransactionForItsLifetime(t *testing.T) {
+	node := openNode(t, newOptions(&sequenceApplication{}))
+	node.deliverTexts(1, "0")
+	node.acceptAll("1")
+	node.deliverTexts(1, "2")
+	node.acceptAll("3")
+	node = node.restartAfterPowerLoss()
+	for range lifetimeBlocks - 2 {
+		node.commitBlock()
+		node.runWork()
+		node.echoEntries()
+	}
+	proposer := openNode(t, newOptions(&sequenceApplication{}))
+	proposer.commitBlock("0")
+	node.commitBlock("0")
+	node.runWork()
+	proposer.deliverEntries(node.echoEntries()...)
+	proposer.requireReap("1")
+	node.commitBlock("1")
+	require.Empty(t, node.CountDrops())
+	node.commitBlock()
+	node.requireDropped("3", DropExpired)
+}
+
+func TestRefusedTransactionLeavesTheFrontOfItsStream(t *testing.T) {
+	origin, application := openPlainNode(t)
+	origin.acceptAll("refused")
+	origin = origin.restartAfterPowerLoss()
+	application.refusedPrefix.Store("refused")
+	for range sharedBlocks + 1 {
+		origin.runWork()
+		origin.echoEntries()
+		origin.commitBlock()
+	}
+	restartedProposer, _ := openPlainNode(t)
+	restartedProposer.deliverEntries(origin.acceptAll("later")...)
+	restartedProposer.requireReap("later")
+	require.NotNil(t, origin.GetStatus(hashText("refused")).Transaction)
 }

@@ -8,12 +8,16 @@ import (
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
+	"github.com/haltsafe/haltsafe/internal/lane"
 	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const (
 	// maxWaitingTransactions bounds the submissions that wait for their check.
 	maxWaitingTransactions = 20_000
+	// A request is admitted in parts that double from firstPartBytes, each at the current price. It therefore overfills
+	// the lanes by no more than they had room for.
+	firstPartBytes = 4 << 10
 	// writeTimeout bounds the wait for a disk that hangs.
 	writeTimeout = 10 * time.Second
 )
@@ -28,17 +32,36 @@ func (p *Pool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result 
 	if p.waitingCount.Add(count) > max(count, maxWaitingTransactions) || p.state.Load() == nil {
 		return repeatError(ErrBusy, len(transactions))
 	}
-	minPrice, err := p.ledger.link.getMinPrice(ctx)
-	if err == nil {
-		err = p.ledger.checkLog()
+	results, startTime := make([]Result, 0, len(transactions)), time.Now()
+	for maxBytes := firstPartBytes; len(results) < len(transactions); maxBytes *= 2 {
+		remaining := transactions[len(results):]
+		minPrice, err := p.prepareAdmission(ctx)
+		if err != nil {
+			return append(results, repeatError(err, len(remaining))...)
+		}
+		results = append(results, p.policy.admitTransactions(ctx, takePrefix(remaining, maxBytes), minPrice, startTime)...)
 	}
-	if err == nil {
-		err = p.resumeSuspended()
+	return results
+}
+
+func (p *Pool) prepareAdmission(ctx context.Context) (minPrice lane.Price, err error) {
+	if minPrice, err = p.ledger.link.getMinPrice(ctx); err != nil {
+		return 0, err
 	}
-	if err != nil {
-		return repeatError(err, len(transactions))
+	if err := p.ledger.checkLog(); err != nil {
+		return 0, err
 	}
-	return p.policy.admitTransactions(ctx, transactions, minPrice)
+	return minPrice, p.resumeSuspended()
+}
+
+// takePrefix returns transactions up to the one that reaches maxBytes.
+func takePrefix(transactions [][]byte, maxBytes int) [][]byte {
+	for index, transaction := range transactions {
+		if maxBytes -= len(transaction); maxBytes <= 0 {
+			return transactions[:index+1]
+		}
+	}
+	return transactions
 }
 
 // Replicate returns once all transactions that were admitted so far are on this node's disk, and at a node in another

@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/mesh/feed"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 const (
@@ -41,6 +42,7 @@ type Blocks struct {
 	proposals             []*storedProposal
 	// blocks is in order of arrival.
 	blocks []*trackedBlock
+	hints  []storedHint
 
 	startTimer, advanceTimer *mesh.Timer
 	server
@@ -70,6 +72,11 @@ type trackedBlock struct {
 	// hasNewRecipe is set until the first attempt to resolve it.
 	hasNewRecipe bool
 	reportableAt time.Duration
+	// recipe is the last one that was decoded, or empty.
+	recipe []byte
+	// finish is that of AssembleBlock, and is void from finishDeadline on.
+	finish         func(encoded []byte)
+	finishDeadline time.Duration
 }
 
 // New registers the protocol with feeds.
@@ -153,8 +160,12 @@ func (b *Blocks) trackBlock(key blockKey) *trackedBlock {
 	return b.blocks[len(b.blocks)-1]
 }
 
-// isNeeded reports whether consensus may yet need block from this protocol.
+// isNeeded reports whether catch-up or consensus may yet need block from this protocol.
 func (b *Blocks) isNeeded(block *trackedBlock) bool {
+	return b.isAwaited(block) || b.isNeededByConsensus(block)
+}
+
+func (b *Blocks) isNeededByConsensus(block *trackedBlock) bool {
 	isProposed := func(stored *storedProposal) bool {
 		return stored.isStarted && stored.getKey() == block.blockKey && b.isImminent(stored.Position)
 	}
@@ -175,7 +186,7 @@ func (b *Blocks) startAssembly(stored *storedProposal) {
 	segments, blockBytes, err := decodeRecipe(stored.recipe)
 	if block.hasMalformedRecipe = err != nil; err == nil {
 		block.setRecipe(segments, blockBytes)
-		block.hasNewRecipe = true
+		block.recipe, block.hasNewRecipe = stored.recipe, true
 		if !block.hasSegment(segmentOmitted) {
 			block.scheduleFetch(b.mesh.Now(), b.mesh.Self.ScaleDuration(fetchDelay))
 		}
@@ -200,10 +211,17 @@ func (b *Blocks) advanceBlock(block *trackedBlock) {
 	if block.complete == nil {
 		b.assembleBlock(block)
 	}
+	if finish := block.finish; b.isAwaited(block) && block.complete != nil {
+		block.finish = nil
+		finish(block.complete.Encoded)
+	} else if b.isAwaited(block) && b.IsBehind() {
+		block.finish = nil
+		finish(nil)
+	}
 	switch {
 	case block.complete == nil:
 		b.continueFetch(block)
-	case block.Height == b.height:
+	case block.Height == b.height && b.isNeededByConsensus(block):
 		block.isDelivered = true
 		b.node.HandleBlock(block.complete)
 	}
@@ -251,8 +269,10 @@ func (b *Blocks) finishBlock(block *trackedBlock) {
 		return
 	}
 	slices.SortFunc(block.runs, func(x, y placedRun) int { return cmp.Compare(x.offset, y.offset) })
+	block.buffer = virtual.ShareReadOnly(block.buffer)
 	block.complete = &Block{Height: block.Height, ID: block.ID, Encoded: block.buffer, runs: block.runs}
 	block.unresolved, block.fetch = nil, fetch{}
+	b.retainHint(block)
 	b.offerTimer.FireWithin(0)
 }
 

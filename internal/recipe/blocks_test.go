@@ -52,7 +52,7 @@ func TestBoundRecipeSize(t *testing.T) {
 	c := newCluster(t, 1, 2, 1)
 	transactions := c.newTransactions(10_000)
 	deliverBatches(transactions, c.nodes...)
-	require.Less(t, len(c.nodes[0].blocks.encodeProposal(c.newProposal(chain.RulesV4, transactions))), 4<<10)
+	require.Less(t, len(c.nodes[0].blocks.holdContent(c.newProposal(chain.RulesV4, transactions))), 4<<10)
 
 	var tiny [][]byte
 	for index := range 60_000 {
@@ -213,21 +213,21 @@ func TestRepairOrReportFalseRecipe(t *testing.T) {
 func TestDisconnectSenderOfForgedProposal(t *testing.T) {
 	for name, forge := range map[string]func(c *cluster, proposal Proposal) []byte{
 		"changed recipe": func(c *cluster, proposal Proposal) []byte {
-			message := c.nodes[0].blocks.encodeProposal(proposal)
+			message := c.nodes[0].blocks.encodeProposal(proposal, nil)
 			message[len(message)-len(chain.Signature{})-1] ^= 1
 			return message
 		},
 		"recipe of another node": func(c *cluster, proposal Proposal) []byte {
-			return c.nodes[1].blocks.encodeProposal(proposal)
+			return c.nodes[1].blocks.encodeProposal(proposal, nil)
 		},
 		"endorsement by another key": func(c *cluster, proposal Proposal) []byte {
 			c.publicKey, c.privateKey = chaintest.NewKey("other")
 			proposal.Endorsement = c.endorseNode(c.nodes[1])
-			return c.nodes[1].blocks.encodeProposal(proposal)
+			return c.nodes[1].blocks.encodeProposal(proposal, nil)
 		},
 		"changed block": func(c *cluster, proposal Proposal) []byte {
 			proposal.Block.Time++
-			return c.nodes[0].blocks.encodeProposal(proposal)
+			return c.nodes[0].blocks.encodeProposal(proposal, nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -82,12 +82,13 @@ func (b *Blocks) PublishProposal(proposal Proposal) {
 	if proposal.Height != b.height {
 		return
 	}
-	b.holdContent(proposal)
+	recipe := b.holdContent(proposal)
 	if b.findProposal(proposal.Position) != nil { // The key's other node has published it.
 		return
 	}
 	stored := &storedProposal{
-		SignedMessage: proposal.SignedMessage, message: b.encodeProposal(proposal), isDelivered: true, isStarted: true,
+		SignedMessage: proposal.SignedMessage, message: b.encodeProposal(proposal, recipe), isDelivered: true,
+		isStarted: true,
 	}
 	b.proposals = append(b.proposals, stored)
 	subscribers, spareBytes := b.feeds.GetSubscribers(), maxFirstHopBytes
@@ -102,27 +103,28 @@ func (b *Blocks) PublishProposal(proposal Proposal) {
 
 // SendProposalTo is PublishProposal for one peer, without keeping the proposal. Test networks equivocate with it.
 func (b *Blocks) SendProposalTo(peer *mesh.Peer, proposal Proposal) {
-	b.holdContent(proposal)
-	b.sendProposal(b.encodeProposal(proposal), peer)
+	b.sendProposal(b.encodeProposal(proposal, b.holdContent(proposal)), peer)
 }
 
-func (b *Blocks) holdContent(proposal Proposal) {
-	if content := proposal.Content; content != nil {
-		block := b.trackBlock(blockKey{proposal.Height, proposal.Block})
-		block.isDelivered = true
-		b.addLocalCopy(block, content.Encoded, content.Manifest)
+// holdContent returns the block's recipe, or nil if proposal has no content.
+func (b *Blocks) holdContent(proposal Proposal) []byte {
+	content := proposal.Content
+	if content == nil {
+		return nil
 	}
+	block := b.trackBlock(blockKey{proposal.Height, proposal.Block})
+	recipe := encodeRecipe(content, b.batches.listNameableBatches(b.height, b.mesh.Now()))
+	block.recipe, block.isDelivered = applyHook(b.Hooks.EditRecipe, recipe), true
+	b.addLocalCopy(block, content.Encoded, content.Manifest)
+	return block.recipe
 }
 
-func (b *Blocks) encodeProposal(proposal Proposal) []byte {
+func (b *Blocks) encodeProposal(proposal Proposal, recipe []byte) []byte {
 	message := encodeFixed(kindProposal, proposalHeader{
 		blockKey{proposal.Height, proposal.Block}, proposal.Round, proposal.POLRound, proposal.Signature, b.mesh.Self.ID,
 		*proposal.Endorsement,
 	})
-	if proposal.Content != nil {
-		recipe := encodeRecipe(proposal.Content, b.batches.listNameableBatches(b.height, b.mesh.Now()))
-		message = append(message, applyHook(b.Hooks.EditRecipe, recipe)...)
-	}
+	message = append(message, recipe...)
 	signature := b.mesh.Sign(b.getSignBytes(message))
 	return append(message, signature[:]...)
 }

@@ -19,8 +19,9 @@ const (
 	// Blocks are read from the store one at a time, at most each minLoadInterval and at loadedBytesPerSecond.
 	minLoadInterval      = 20 * time.Millisecond
 	loadedBytesPerSecond = 8 << 20
-	// maxServedLag bounds how far below the current height a block is loaded. Catch-up serves earlier ones.
-	maxServedLag = 2
+	// maxServedLag bounds how far below the current height a block is loaded. Catch-up serves earlier ones
+	// whole.
+	maxServedLag = 20
 )
 
 // server shares the uplink and the store among the peers in turn.

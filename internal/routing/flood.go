@@ -11,6 +11,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 const (
@@ -18,9 +19,13 @@ const (
 	// maxListedFloods. Beyond that, those of the origin with the most make room.
 	repairPeriod    = 3 * time.Second
 	maxListedFloods = 64
-	// A peer that starts broadcasts far beyond any budget is disconnected.
+	// minLargeFloodRecipients get a message of over maxUrgentBytes from its origin.
+	minLargeFloodRecipients = 4
+	// A peer that starts broadcasts far beyond any budget is disconnected. On a live chain, each costs liveCostFactor
+	// times its tokens.
 	maxPeerBroadcastRate  = 60
 	maxPeerBroadcastBurst = 256
+	liveCostFactor        = 2
 )
 
 // floods holds the messages that travel over the feeds.
@@ -61,11 +66,12 @@ func (r *Router) classifyFlood(message *signedMessage) (_ class, isFlooded bool)
 	return classBroadcast, true
 }
 
-// startFlood leaves a large message to the subscribers, since a copy for each peer would occupy the uplink.
+// startFlood leaves a large message to the subscribers, since a copy for each peer would occupy the uplink. A busy
+// collector loses its subscribers, so random peers replace them.
 func (r *Router) startFlood(message *signedMessage) {
 	recipients := r.mesh.GetPeers()
-	if len(message.encoded) > maxUrgentBytes && len(r.feeds.GetSubscribers()) > 1 {
-		recipients = r.feeds.GetSubscribers()
+	if len(message.encoded) > maxUrgentBytes {
+		recipients = slices.Concat(r.feeds.GetSubscribers(), r.feeds.DrawOthers(minLargeFloodRecipients))
 	}
 	r.passFlood(nil, message, recipients)
 }
@@ -75,9 +81,14 @@ func (r *Router) handleFlooded(from *mesh.Peer, message *signedMessage) error {
 	if !isFlooded {
 		return fmt.Errorf("flooded message of topic %d is addressed to validator %v", message.Topic, message.To)
 	}
-	if class != classVeto && from.ID == message.origin.Node &&
-		!r.peerLimiters[from.Index].AllowN(r.mesh.GetClock(), 1) {
-		return fmt.Errorf("peer starts over %d broadcasts a second", maxPeerBroadcastRate)
+	if class != classVeto && from.ID == message.origin.Node {
+		cost := computeCost(message)
+		if class == classLiveBroadcast {
+			cost *= liveCostFactor
+		}
+		if !r.peerLimiters[from.Index].AllowN(r.mesh.GetClock(), cost) {
+			return fmt.Errorf("peer starts broadcasts for over %d tokens a second", maxPeerBroadcastRate)
+		}
 	}
 	if record, _ := r.flooded.Peek(message.getID()); record.isAdmitted {
 		return nil
@@ -93,7 +104,7 @@ func (r *Router) handleFlooded(from *mesh.Peer, message *signedMessage) error {
 		}
 	}
 	r.feeds.MarkUseful(from, mesh.ProtocolRouting, 1)
-	message.encoded = bytes.Clone(message.encoded) // It outlives its packet.
+	message.encoded = virtual.CloneReadOnly(message.encoded) // It outlives its packet.
 	r.passFlood(from, message, r.feeds.GetSubscribers())
 	return nil
 }

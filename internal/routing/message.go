@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -27,7 +26,8 @@ type Message struct {
 	Topic Topic
 	// From is one of the sending node's keys, or zero if it has none. To is zero for all nodes.
 	From, To chain.Address
-	Payload  []byte
+	// Payload must not be modified.
+	Payload []byte
 	// IsVeto marks what a clone of the sender's signer must see. It is flooded under a budget of its own.
 	IsVeto bool
 	// Origins has all keys of the sending node. It is set on delivery, and must not be modified.
@@ -91,7 +91,7 @@ func signMessage(m *mesh.Mesh, origin *identity.Identity, fields header, payload
 
 func (m *signedMessage) toMessage() Message {
 	return Message{
-		Topic: m.Topic, From: m.From, To: m.To, Payload: bytes.Clone(m.getPayload()), IsVeto: m.IsVeto,
+		Topic: m.Topic, From: m.From, To: m.To, Payload: virtual.CloneReadOnly(m.getPayload()), IsVeto: m.IsVeto,
 		Origins: m.origin.Validators,
 	}
 }

@@ -133,6 +133,31 @@ func TestDeliverOnceToEveryNodeOfValidator(t *testing.T) {
 	}
 }
 
+func TestOriginWithoutSubscribersSendsLargeBroadcastToFewPeers(t *testing.T) {
+	c := newCluster(t, 1, 20)
+	origin := c.addNode(0)
+	for index := 1; index < 20; index++ {
+		n := c.addNode(index)
+		n.Mesh.IsWithheld = func(protocol mesh.ProtocolID, header []byte) bool {
+			const requestKind = 0
+			return protocol == mesh.ProtocolFeeds && header[0] != requestKind
+		}
+		c.Connect(origin.Node, n.Node, 10*time.Millisecond)
+	}
+	c.Network.Run(2 * time.Second)
+	copyCount, payload := 0, string(make([]byte, 2*maxUrgentBytes))
+	origin.Mesh.IsWithheld = func(protocol mesh.ProtocolID, header []byte) bool {
+		if protocol == mesh.ProtocolRouting && header[0] == kindFlooded {
+			copyCount++
+		}
+		return false
+	}
+	if c.sendMessage(origin, otherTopic, chain.Address{}, payload); copyCount != minLargeFloodRecipients {
+		t.Errorf("origin sent %d copies, expected %d", copyCount, minLargeFloodRecipients)
+	}
+	c.expectDelivery(2*time.Second, payload, c.nodes...)
+}
+
 func TestRouteThroughKeylessNodesToNodeOfManyKeys(t *testing.T) {
 	c := newLine(t, 4, []int{0}, nil, nil, nil, nil, []int{1, 2, 3})
 	c.sendMessage(c.nodes[0], otherTopic, c.getAddress(3), "request")
@@ -159,6 +184,53 @@ func TestRoutesFollowFailuresAndRestarts(t *testing.T) {
 	if count := len(c.nodes[0].table.routes); count != 25 {
 		t.Errorf("a table has %d routes, expected the 25 of running nodes", count)
 	}
+}
+
+func TestDeadNodesCostNoPacketsAndFewAnnouncements(t *testing.T) {
+	c := newMesh(t, 4, 90, 4)
+	survivors, dead := c.nodes[:60], c.nodes[60:]
+	// The withdrawal then needs longer than one holdDownTime to reach all nodes.
+	for _, n := range survivors {
+		n.Call(func() { n.Mesh.SetStatusInterval(mesh.MaxStatusInterval) })
+	}
+	c.Network.Run(2 * mesh.MaxStatusInterval)
+	for _, n := range dead {
+		n.Kill()
+	}
+	const duration = 8 * holdDownTime
+	countTraffic := func() (packetCount, byteCount int) {
+		for _, n := range survivors {
+			n.SentPackets, n.SentBytes = 0, 0
+		}
+		c.Network.Run(duration)
+		for _, n := range survivors {
+			packetCount, byteCount = packetCount+n.SentPackets, byteCount+n.SentBytes
+		}
+		return packetCount, byteCount
+	}
+	packetCount, byteCount := countTraffic()
+	idlePacketCount, idleByteCount := countTraffic()
+	linkCount := 0
+	for _, n := range survivors {
+		linkCount += len(n.Mesh.GetPeers())
+	}
+	if count := (byteCount - idleByteCount) / announcedRouteBytes / linkCount; count > 4*len(dead) ||
+		packetCount > idlePacketCount*21/20 {
+		t.Errorf("%d dead nodes cost %d announcements per link and %d packets, expected at most %d and about %d", len(dead),
+			count, packetCount, 4*len(dead), idlePacketCount)
+	}
+}
+
+func TestFindLongerRouteAfterHoldDown(t *testing.T) {
+	c := newLine(t, 2, []int{0}, nil, nil, nil, nil, nil, []int{1})
+	shortcut := c.addNode()
+	c.Connect(c.nodes[0].Node, shortcut.Node, time.Millisecond)
+	c.Connect(c.nodes[6].Node, shortcut.Node, time.Millisecond)
+	c.Network.Run(time.Second)
+	shortcut.Kill()
+	c.Network.Run(3*holdDownTime/2 + time.Second)
+	c.sendMessage(c.nodes[0], otherTopic, c.getAddress(1), "request")
+	c.expectDelivery(200*time.Millisecond, "request", c.nodes[6])
 }
 
 // attractMessages makes each of liars announce that it is next to every other node, and drop what it gets.
@@ -228,6 +300,20 @@ func TestFloodUsesOnlyBudgetOfItsNode(t *testing.T) {
 	}
 	if c.Network.Run(100 * time.Millisecond); len(c.Closures) != 2 {
 		t.Errorf("closures are %v, expected both peers of the flooder", c.Closures)
+	}
+}
+
+func TestDisconnectFlooderByBytesAndSoonerOnLiveChain(t *testing.T) {
+	for _, isLive := range []bool{false, true} {
+		c := newLine(t, 2, []int{0}, []int{1})
+		c.nodes[1].SetChainLive(isLive)
+		for range maxPeerBroadcastBurst / 2 * 3 / 4 {
+			c.sendMessage(c.nodes[0], otherTopic, chain.Address{}, string(make([]byte, bytesPerToken)))
+			c.Network.Run(time.Millisecond)
+		}
+		if c.Network.Run(100 * time.Millisecond); len(c.Closures) > 0 != isLive {
+			t.Errorf("isLive=%v: closures are %v, expected one only on a live chain", isLive, c.Closures)
+		}
 	}
 }
 

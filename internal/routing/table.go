@@ -20,8 +20,13 @@ const (
 	maxOutsiderRoutes    = 2048
 	// maxPeerRoutes bounds the routes that are kept of one peer. Further ones are ignored.
 	maxPeerRoutes = 16384
-	// A change is announced within announcementGap for each peer, so that it mostly shares a packet.
+	// A new route is announced within announcementGap for each peer. Other changes wait for a packet that leaves anyway.
 	announcementGap = 10 * time.Millisecond
+	// Once a route has become longer, it counts as unreachable if it grows by more than one hop, until no peer's has
+	// grown for holdDownTime. So the route to a dead node is withdrawn in two announcements, and does not count up.
+	holdDownTime = 4 * time.Second
+	// Beyond maxHoldDowns, routes count up.
+	maxHoldDowns = 16384
 	// An announcement is a list of targets, each followed by its distance (1 byte).
 	announcedRouteBytes = 9
 	// reversePathLifetime is how long the path of a flood leads back to its origin.
@@ -44,10 +49,12 @@ type route struct {
 	// distances is indexed by mesh.Peer.Index, and is one more than the peer's own, or zero for none.
 	distances []byte
 	// announced is the distance that the peers have been told, or maxDistance.
-	announced                    byte
+	announced byte
+	// heldDistance is the highest distance that may be announced during a hold-down, and otherwise zero.
+	heldDistance                 byte
 	isOwn, isChanged, isOutsider bool
 	reversePeer                  *mesh.Peer
-	reverseExpiry                time.Duration
+	reverseExpiry, grownAt       time.Duration
 }
 
 // table is a distance-vector table.
@@ -65,6 +72,13 @@ type table struct {
 	announcedOutsiderCount int
 	changed                []target
 	announcementTimer      *mesh.Timer
+	// holdDowns is oldest first.
+	holdDowns []holdDown
+}
+
+type holdDown struct {
+	target  target
+	checkAt time.Duration
 }
 
 func newTable(m *mesh.Mesh) *table {
@@ -164,6 +178,9 @@ func (t *table) setDistance(peer *mesh.Peer, to target, distance byte) {
 		return
 	}
 	changed := t.changeRoute(to)
+	if wasKnown && distance >= changed.getDistance(peer) {
+		changed.grownAt = t.mesh.Now()
+	}
 	changed.distances = append(changed.distances, make([]byte, max(0, peer.Index+1-len(changed.distances)))...)
 	if changed.distances[peer.Index] = 0; isKnown {
 		changed.distances[peer.Index] = distance + 1
@@ -192,7 +209,15 @@ func (r *route) findDistance() byte {
 }
 
 func (t *table) announceChanges() {
-	var announcement []byte
+	for len(t.holdDowns) > 0 && t.holdDowns[0].checkAt <= t.mesh.Now() {
+		to := t.holdDowns[0].target
+		if t.holdDowns = t.holdDowns[1:]; t.routes[to].grownAt+holdDownTime > t.mesh.Now() {
+			t.holdDowns = append(t.holdDowns, holdDown{to, t.mesh.Now() + holdDownTime/2})
+		} else {
+			t.changeRoute(to).heldDistance = 0
+		}
+	}
+	announcement, maxDelay := []byte(nil), mesh.MaxStatusInterval
 	for _, to := range t.changed {
 		changed := t.routes[to]
 		changed.isChanged = false
@@ -200,8 +225,13 @@ func (t *table) announceChanges() {
 			t.announcedOutsiderCount--
 		}
 		distance, isMember := changed.findDistance(), t.members[to.getPrefix()]
-		isUnreachable := distance == maxDistance
-		if !changed.isOwn && (!isMember && t.announcedOutsiderCount >= maxOutsiderRoutes ||
+		if distance > changed.announced && changed.heldDistance == 0 && len(t.holdDowns) < maxHoldDowns {
+			changed.heldDistance = changed.announced + 1
+			t.holdDowns = append(t.holdDowns, holdDown{to, t.mesh.Now() + holdDownTime/2})
+		}
+		isObsolete := distance == maxDistance && changed.heldDistance == 0
+		if !changed.isOwn && (changed.heldDistance != 0 && distance > changed.heldDistance ||
+			!isMember && t.announcedOutsiderCount >= maxOutsiderRoutes ||
 			changed.announced == maxDistance && len(t.listAnnounced(to.getPrefix())) >= maxNodesPerValidator) {
 			distance = maxDistance
 		}
@@ -209,15 +239,19 @@ func (t *table) announceChanges() {
 			t.announcedOutsiderCount++
 		}
 		if distance != changed.announced {
+			if changed.announced == maxDistance {
+				maxDelay = time.Duration(len(t.mesh.GetPeers())) * t.mesh.Self.ScaleBackgroundPeriod(announcementGap)
+			}
 			changed.announced = distance
 			announcement = append(binary.BigEndian.AppendUint64(announcement, uint64(to)), distance)
 		}
-		if isUnreachable {
+		if isObsolete {
 			t.deleteRoute(to)
 		}
 	}
-	t.changed = nil
-	maxDelay := time.Duration(len(t.mesh.GetPeers())) * t.mesh.Self.ScaleBackgroundPeriod(announcementGap)
+	if t.changed = nil; len(t.holdDowns) > 0 {
+		t.announcementTimer.FireWithin(t.holdDowns[0].checkAt - t.mesh.Now())
+	}
 	for _, peer := range t.mesh.GetPeers() {
 		t.sendAnnouncement(peer, maxDelay, announcement)
 	}

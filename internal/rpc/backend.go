@@ -44,6 +44,8 @@ type Backend struct {
 	// IndexFS and IndexDirectory locate the event index. See Config.IndexEvents.
 	IndexFS        vfs.FS
 	IndexDirectory string
+	// EarlierHeadersDirectory may hold headers of the genesis file's predecessor.
+	EarlierHeadersDirectory string
 	// GetTrustProblem, if set, returns why the stored blocks may be false, or an empty string.
 	GetTrustProblem func() string
 }

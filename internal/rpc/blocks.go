@@ -71,6 +71,10 @@ func (s *Server) findBlock(hashBytes []byte) (*jsonrpc.Integer, error) {
 }
 
 func (s *Server) getBlock(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
+	if block := s.findUnexecutedBlock(params.Height); block != nil {
+		return encodeObject(member{"block_id", block.commit.Block.ToComet()},
+			member{"block", listBlockMembers(block.ToComet(s.backend.GetState().LastValidators))})
+	}
 	view, err := s.loadRequestedBlock(params.Height)
 	if err != nil {
 		return nil, err
@@ -87,6 +91,14 @@ func (s *Server) getBlockByHash(call *jsonrpc.Call, params blockHashParams) (any
 }
 
 func (s *Server) getHeader(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultHeader, error) {
+	if block := s.findUnexecutedBlock(params.Height); block != nil {
+		return &coretypes.ResultHeader{Header: &block.Header}, nil
+	}
+	if earlier, err := s.loadEarlierHeader(params.Height); err != nil {
+		return nil, err
+	} else if earlier != nil {
+		return &coretypes.ResultHeader{Header: &earlier.Meta.Header}, nil
+	}
 	meta, err := s.loadRequestedMeta(params.Height)
 	if err != nil {
 		return nil, err
@@ -104,6 +116,15 @@ func (s *Server) getHeaderByHash(call *jsonrpc.Call, params headerHashParams) (*
 
 // getCommit returns the commit that the next block records or, for the latest block, the one that this node saw.
 func (s *Server) getCommit(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultCommit, error) {
+	if block := s.findUnexecutedBlock(params.Height); block != nil {
+		commit := s.backend.GetState().Validators.ToCometCommit(block.commit)
+		return coretypes.NewResultCommit(&block.Header, commit, false), nil
+	}
+	if earlier, err := s.loadEarlierHeader(params.Height); err != nil {
+		return nil, err
+	} else if earlier != nil {
+		return coretypes.NewResultCommit(&earlier.Meta.Header, earlier.Commit, true), nil
+	}
 	meta, err := s.loadRequestedMeta(params.Height)
 	if err != nil {
 		return nil, err
@@ -138,8 +159,12 @@ func (s *Server) listBlockMetas(_ *jsonrpc.Call, params heightRangeParams) (*cor
 	}
 	result := &coretypes.ResultBlockchainInfo{LastHeight: s.getLatestHeight()}
 	maxHeight := min(cmp.Or(int64(params.MaxHeight), result.LastHeight), result.LastHeight)
-	minHeight := max(int64(params.MinHeight), 1, s.backend.Store.Base(), maxHeight-maxBlockMetas+1)
-	if minHeight > maxHeight {
+	minHeight := max(int64(params.MinHeight), 1, maxHeight-maxBlockMetas+1)
+	if earlier, err := s.listEarlierMetas(minHeight, maxHeight); err != nil || len(earlier) > 0 {
+		result.BlockMetas = earlier
+		return result, err
+	}
+	if minHeight = max(minHeight, s.backend.Store.Base()); minHeight > maxHeight {
 		return nil, fmt.Errorf("min height %d can't be greater than max height %d", minHeight, maxHeight)
 	}
 	for height := maxHeight; height >= minHeight; height-- {

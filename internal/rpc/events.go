@@ -18,11 +18,11 @@ import (
 
 const maxQueryLength = 512
 
-// publishedEventTypes are the values of tm.event. CometBFT's consensus events are not among them.
-var publishedEventTypes = []string{
+// publishedEventTypes are the values of tm.event.
+var publishedEventTypes = append([]string{
 	cmttypes.EventNewBlock, cmttypes.EventNewBlockHeader, cmttypes.EventNewBlockEvents,
 	cmttypes.EventNewEvidence, cmttypes.EventTx, cmttypes.EventValidatorSetUpdates,
-}
+}, consensusEventTypes...)
 
 // event is one notification, shared by every subscription that it matches.
 type event struct {
@@ -122,6 +122,16 @@ func (f *eventFilter) matchesRemaining(candidate *event) bool {
 	return isMatch && err == nil
 }
 
+func (f *eventFilter) namesTransaction() bool {
+	return f.transactionHash != nil || f.transactionHeight != nil
+}
+
+// matchesBlockEvent applies the filter to an event that belongs to no transaction.
+func (f *eventFilter) matchesBlockEvent(candidate *event) bool {
+	return !f.namesTransaction() && (f.eventType == "" || f.eventType == candidate.eventType) &&
+		f.matchesRemaining(candidate)
+}
+
 // selectTransactions returns the indexes of the block's transactions that match and have a final result.
 func (f *eventFilter) selectTransactions(view *blockView) []int {
 	if f.eventType != "" && f.eventType != cmttypes.EventTx ||
@@ -147,9 +157,9 @@ func (f *eventFilter) needsApplicationEvents(view *blockView) bool {
 // selectEvents returns the block's events that match, block events first.
 func (f *eventFilter) selectEvents(view *blockView) []*event {
 	var selected []*event
-	if f.transactionHash == nil && f.transactionHeight == nil {
+	if !f.namesTransaction() {
 		for _, candidate := range view.getBlockEvents() {
-			if (f.eventType == "" || f.eventType == candidate.eventType) && f.matchesRemaining(candidate) {
+			if f.matchesBlockEvent(candidate) {
 				selected = append(selected, candidate)
 			}
 		}

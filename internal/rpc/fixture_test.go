@@ -27,10 +27,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -41,17 +41,16 @@ var senderPublicKey, senderPrivateKey = chaintest.NewKey("sender")
 // takes the place of consensus. Validators 1 and 2 share a signer cluster; the node has key 1.
 type testNode struct {
 	*chaintest.Chain
-	t        testing.TB
-	server   *Server
-	store    *store.Store
-	mempool  *mempool.Mempool
-	executor *execution.Executor
-	url      string
-	comet    *cmthttp.HTTP
-	client   *rpcclient.Client
-	nonce    uint64
-	// stopPeer stops the only peer, which holds the mempool's backups.
-	stopPeer   func()
+	t          testing.TB
+	server     *Server
+	store      *store.Store
+	mempool    *pool.Pool
+	lanes      *loopbackLanes
+	executor   *execution.Executor
+	url        string
+	comet      *cmthttp.HTTP
+	client     *rpcclient.Client
+	nonce      uint64
 	stopServer func()
 	// beforeCommit, if set, runs when the store and the application show a block that is not committed yet.
 	beforeCommit func()
@@ -100,15 +99,15 @@ func startNodeOfChain(
 	require.NoError(t, err)
 	node.store, err = store.Open(fileSystem, "blocks")
 	require.NoError(t, err)
-	hosts := p2ptest.NewHosts(t, 2)
-	host, mempoolOptions := hosts[0], mempool.Options{
-		Config: mempool.DefaultConfig(), Application: application, Logger: logger, IsCurrent: func() bool { return true },
-		GetUpcomingProposers: func(int) []chain.Address { return nil }, Blocks: node.store, FS: vfs.NewMem(),
-	}
-	node.mempool = mempool.New(host, mempoolOptions)
-	mempoolOptions.FS = vfs.NewMem()
-	mempool.New(hosts[1], mempoolOptions)
-	node.stopPeer = p2ptest.Start(t, hosts...)[1]
+	hosts := p2ptest.NewHosts(t, 2, new(p2ptest.MemoryNetwork).Install)
+	host := hosts[0]
+	node.lanes = newLoopbackLanes()
+	node.mempool, err = pool.Open(pool.Options{
+		Config: pool.DefaultConfig(), Application: application, Blocks: node.store, FS: vfs.NewMem(), Logger: logger,
+		IsCurrent: func() bool { return true }, HasKey: func(chain.Address) bool { return true },
+	}, node.lanes.newNetwork(host))
+	require.NoError(t, err)
+	p2ptest.Start(t, hosts...)
 	genesisHash, err := node.Genesis.Hash()
 	require.NoError(t, err)
 	readGenesis := func() (*chain.Genesis, error) { return node.Genesis, nil }
@@ -121,14 +120,19 @@ func startNodeOfChain(
 			return func() {}
 		},
 		OnCommit: func(committed *execution.Committed) {
-			node.mempool.Update(committed.State, committed.Block.Transactions)
+			node.mempool.Update(committed.State, pool.Block{
+				Transactions: committed.Block.Transactions, Hashes: committed.TransactionHashes,
+				Results: committed.Results.TxResults,
+			})
 			node.editStatus(func(status *Status) { status.State = committed.State })
 			node.server.NotifyCommit(committed.State, committed.CatchingUp)
 		},
 	})
 	require.NoError(t, err)
 	node.status.State = node.executor.State()
-	node.mempool.Update(node.status.State, nil)
+	node.mempool.SkipTo(node.status.State)
+	p2ptest.RunInBackground(t, node.lanes.run)
+	p2ptest.RunInBackground(t, node.mempool.Run)
 	for index := range node.Genesis.Validators {
 		node.status.Reachable.Set(index)
 	}
@@ -168,6 +172,15 @@ func (n *testNode) startServer() {
 	n.comet, err = cmthttp.New(n.url, "/websocket")
 	require.NoError(n.t, err)
 	n.client = rpcclient.New(n.url)
+}
+
+func (n *testNode) reapTransactions(maxBytes int64) (transactions [][]byte) {
+	// The pool lists a transaction before the lanes have delivered it.
+	require.Eventually(n.t, func() bool {
+		transactions, _ = n.mempool.Reap(maxBytes)
+		return len(transactions) > 0
+	}, p2ptest.Timeout, time.Millisecond)
+	return transactions
 }
 
 func (n *testNode) getStatus() Status {

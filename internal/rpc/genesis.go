@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -54,8 +55,8 @@ func encodeCometGenesis(genesis *chain.Genesis) ([]byte, error) {
 	document := cmttypes.GenesisDoc{
 		GenesisTime:     genesis.Time,
 		ChainID:         genesis.ChainID,
-		InitialHeight:   1,
-		ConsensusParams: genesis.Params.ToComet(),
+		InitialHeight:   genesis.GetInitialHeight(),
+		ConsensusParams: cmp.Or(genesis.ConsensusParams, genesis.Params.ToComet()),
 		AppState:        genesis.AppState,
 	}
 	for _, validator := range genesis.Validators {

@@ -73,7 +73,8 @@ func (s *Server) getLatestHeight() int64 { return s.getLatestState().Height }
 
 // includePublicationLag extends a catch-up until its blocks are published. Read the published height afterwards.
 func (s *Server) includePublicationLag(progress core.Status) core.Status {
-	if applied := s.volatileState.Load(); applied != nil && applied.Height > s.getLatestHeight() {
+	if applied := s.volatileState.Load(); applied != nil && applied.Height > s.getLatestHeight() ||
+		s.unexecuted.Load() != nil {
 		progress.IsCatchingUp, progress.IsHalted, progress.IsAtHaltHeight = true, false, false
 	}
 	return progress

@@ -14,7 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/client"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -78,7 +78,7 @@ func TestClientDistinguishesCommittedFailedAndUnknown(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, receipt.Height)
 
-	node.commitBlock(node.mempool.Reap(1000))
+	node.commitBlock(node.reapTransactions(1000))
 	repeated, err := wallet.Broadcast(ctx, transfer)
 	require.NoError(t, err)
 	require.Equal(t, client.Receipt{Hash: receipt.Hash, Height: 1, AlreadyCommitted: true}, repeated)
@@ -94,7 +94,7 @@ func TestClientDistinguishesCommittedFailedAndUnknown(t *testing.T) {
 
 func TestNodeWithoutPeerAcceptsNothing(t *testing.T) {
 	node := startTestNode(t, 4)
-	node.stopPeer()
+	node.lanes.isCutOff.Store(true)
 	codes, err := node.client.BroadcastBatch(t.Context(), node.signTransfers(1))
 	require.NoError(t, err)
 	require.Equal(t, []uint32{rpcclient.CodeUnavailable}, codes)
@@ -102,7 +102,7 @@ func TestNodeWithoutPeerAcceptsNothing(t *testing.T) {
 
 func TestWriteTimeoutIsNotReportedAsCheckTimeout(t *testing.T) {
 	require.ErrorIs(t, describeUnavailability(context.DeadlineExceeded), errCheckTimeout)
-	writeErr := fmt.Errorf("%w: %w; the transaction may still commit", mempool.ErrNotSaved, context.DeadlineExceeded)
+	writeErr := fmt.Errorf("%w: %w; the transaction may still commit", pool.ErrNotSaved, context.DeadlineExceeded)
 	require.ErrorContains(t, describeUnavailability(writeErr), writeErr.Error())
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -115,7 +115,7 @@ type observedMempool struct {
 	afterSubmit func()
 }
 
-func (m observedMempool) SubmitBatch(ctx context.Context, transactions [][]byte) []mempool.Result {
+func (m observedMempool) SubmitBatch(ctx context.Context, transactions [][]byte) []pool.Result {
 	defer m.afterSubmit()
 	return m.Mempool.SubmitBatch(ctx, transactions)
 }
@@ -149,7 +149,7 @@ func TestEqualPaymentsAreDistinctTransactions(t *testing.T) {
 		_, err := client.New(node.url).Send(t.Context(), key, client.NewTransfer(client.Address{1}, 100))
 		require.ErrorAs(t, err, unknown)
 	}
-	node.commitBlock(node.mempool.Reap(1000))
+	node.commitBlock(node.reapTransactions(1000))
 	node.requireOutcome(first.Signed, 0, rpcclient.StatusCommitted, "")
 	node.requireOutcome(second.Signed, 0, rpcclient.StatusSuperseded, first.Hash)
 }
@@ -202,14 +202,14 @@ type blockedMempool struct {
 	entered chan struct{}
 }
 
-func (m blockedMempool) CheckTransaction(ctx context.Context, _ []byte) mempool.Result {
+func (m blockedMempool) CheckTransaction(ctx context.Context, _ []byte) pool.Result {
 	m.entered <- struct{}{}
 	<-ctx.Done()
-	return mempool.Result{Err: ctx.Err()}
+	return pool.Result{Err: ctx.Err()}
 }
 
-func (m blockedMempool) SubmitBatch(ctx context.Context, _ [][]byte) []mempool.Result {
-	return []mempool.Result{m.CheckTransaction(ctx, nil)}
+func (m blockedMempool) SubmitBatch(ctx context.Context, _ [][]byte) []pool.Result {
+	return []pool.Result{m.CheckTransaction(ctx, nil)}
 }
 
 func TestWaitForRecheckHoldsNoWorker(t *testing.T) {

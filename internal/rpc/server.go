@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -32,6 +33,9 @@ type Server struct {
 	subscriptions  subscriptionTable
 	eventBuffers   eventBuffers
 	history        signingHistoryCache
+	consensus      consensusFeed
+	// unexecuted is nil until NotifyRefusedBlock.
+	unexecuted atomic.Pointer[unexecutedBlock]
 	// indexer is nil unless events are indexed.
 	indexer *eventIndexer
 	// These bound the requests that wait for an external application, so that they leave connections to the others.
@@ -110,6 +114,8 @@ func (s *Server) listMethods() map[string]jsonrpc.Method {
 		"subscribe":           requireWebSocket(jsonrpc.NewMethod(s.addSubscription)),
 		"unsubscribe":         requireWebSocket(jsonrpc.NewMethod(s.removeSubscription)),
 		"unsubscribe_all":     requireWebSocket(jsonrpc.NewMethod(s.removeAllSubscriptions)),
+
+		"dump_consensus_state": jsonrpc.NewMethod(s.dumpConsensusState),
 
 		"broadcast_tx_batch": jsonrpc.NewMethod(s.broadcastBatch),
 		"tx_status":          jsonrpc.NewMethod(s.getOutcome),

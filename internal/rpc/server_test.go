@@ -151,7 +151,7 @@ func TestTransactionLifecycle(t *testing.T) {
 	_, err = node.client.GetCompactBlock(ctx, 1, false)
 	require.ErrorIs(t, err, rpcclient.ErrNotCommitted)
 
-	block := node.commitBlock(append(node.mempool.Reap(1<<20), node.signOverdraft()))
+	block := node.commitBlock(append(node.reapTransactions(1<<20), node.signOverdraft()))
 	hash := sha256.Sum256(transfers[2])
 	found, err := node.comet.Tx(ctx, hash[:], true)
 	require.NoError(t, err)
@@ -199,7 +199,7 @@ func TestWaitingClientLearnsOfCommitOrHalt(t *testing.T) {
 	node := startTestNode(t, 4, func(config *Config) { config.CommitTimeoutMs = 120_000 })
 	outcome := startCommitRequest(t, node)
 	node.commitEmptyBlocks(1)
-	node.commitBlock(node.mempool.Reap(1 << 20))
+	node.commitBlock(node.reapTransactions(1 << 20))
 	committed := <-outcome
 	require.NoError(t, committed.err)
 	require.EqualValues(t, 2, committed.result.Height)

@@ -48,6 +48,13 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 	if latestErr == nil {
 		result.SyncInfo.LatestAppHash, result.NodeInfo.ProtocolVersion.App = latest.Header.AppHash, latest.Header.Version.App
 	}
+	if block := s.unexecuted.Load(); block != nil {
+		info, id := &result.SyncInfo, block.commit.Block
+		info.LatestBlockHeight, info.LatestBlockTime = block.Header.Height, block.Header.Time
+		info.LatestBlockHash, info.LatestAppHash, info.CatchingUp = id.Hash[:], block.Header.AppHash, true
+		result.Problems = append(result.Problems, fmt.Sprintf(
+			"the application has refused to execute block %d; upgrade or restart it", block.Header.Height))
+	}
 	earliestHeight := s.backend.Store.Base()
 	if gaps := s.backend.Store.ListDamage(); len(gaps) > 0 && gaps[0].FirstHeight <= earliestHeight {
 		earliestHeight = gaps[0].LastHeight + 1

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	cmttypes "github.com/cometbft/cometbft/types"
+
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
@@ -22,13 +24,16 @@ type subscriptionParams struct {
 	Query string `json:"query"`
 }
 
-// subscription is a cursor over the block store, so a slow client holds no queue and misses no event.
+// subscription to the events of blocks is a cursor over the block store, so a slow client holds no queue and misses
+// no event.
 type subscription struct {
 	connection *jsonrpc.Connection
 	requestID  json.RawMessage
 	queryText  string
-	filter     *eventFilter
-	cancel     context.CancelFunc
+	// prefix starts the result of each event.
+	prefix []byte
+	filter *eventFilter
+	cancel context.CancelFunc
 }
 
 type subscriptionTable struct {
@@ -104,11 +109,16 @@ func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) 
 			publishedEventTypes,
 		)
 	}
+	queryText, err := json.Marshal(params.Query)
+	if err != nil {
+		return struct{}{}, err
+	}
 	ctx, cancel := context.WithCancel(call.Context)
 	added := &subscription{
 		connection: call.Connection,
 		requestID:  call.ID,
 		queryText:  params.Query,
+		prefix:     fmt.Appendf(nil, `{"query":%s,`, queryText),
 		filter:     filter,
 		cancel:     cancel,
 	}
@@ -117,10 +127,16 @@ func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) 
 		return struct{}{}, err
 	}
 	firstHeight := s.getLatestHeight() + 1
+	stream := func() error { return s.streamEvents(ctx, added, firstHeight) }
+	if slices.Contains(consensusEventTypes, filter.eventType) {
+		queue, removeQueue := s.consensus.addQueue(filter.eventType == cmttypes.EventVote)
+		context.AfterFunc(ctx, removeQueue)
+		stream = func() error { return s.streamConsensusEvents(ctx, added, queue) }
+	}
 	call.AfterReply = func() {
 		added.connection.Go(func(context.Context) {
 			defer connlimit.MarkBusy(ctx)()
-			if err := s.streamEvents(ctx, added, firstHeight); ctx.Err() == nil {
+			if err := stream(); ctx.Err() == nil {
 				added.connection.CloseWithError(
 					added.requestID,
 					jsonrpc.NewServerError("subscription was canceled (reason: %v)", err),
@@ -145,11 +161,6 @@ func (s *Server) removeAllSubscriptions(call *jsonrpc.Call, _ noParams) (struct{
 
 // streamEvents sends the matching events of every block from height on, until an error.
 func (s *Server) streamEvents(ctx context.Context, current *subscription, height int64) error {
-	queryText, err := json.Marshal(current.queryText)
-	if err != nil {
-		return err
-	}
-	prefix := fmt.Appendf(nil, `{"query":%s,`, queryText)
 	for ; ; height++ {
 		if err := s.waitForHeight(ctx, height); err != nil {
 			return err
@@ -183,7 +194,7 @@ func (s *Server) streamEvents(ctx context.Context, current *subscription, height
 		})
 		if err == nil && len(ids) > 0 {
 			release := s.eventBuffers.acquireEvents(current, height, ids, encodedEvents)
-			err = current.connection.SendResults(ctx, current.requestID, prefix, encodedEvents)
+			err = current.connection.SendResults(ctx, current.requestID, current.prefix, encodedEvents)
 			release()
 		}
 		if err != nil {

@@ -123,7 +123,7 @@ func TestSubscriptionLimitsAndRemoval(t *testing.T) {
 	})
 	first, second := node.subscribe("tm.event='NewBlock'"), node.dialSocket()
 	require.Equal(t, "already subscribed", first.callMethod("subscribe", "tm.event='NewBlock'"))
-	require.Contains(t, first.callMethod("subscribe", "tm.event='Vote'"), "is not published")
+	require.Contains(t, first.callMethod("subscribe", "tm.event='Polka'"), "is not published")
 	require.Contains(t, first.callMethod("subscribe", "tm.event=="), "failed to parse query")
 	require.Contains(t, first.callMethod("subscribe", strings.Repeat(" ", maxQueryLength+1)),
 		"maximum query length exceeded")

@@ -9,7 +9,7 @@ import (
 // nodeMethods describe the node itself, as opposed to the chain.
 var nodeMethods = []string{
 	"health", "status", "net_info", "genesis", "genesis_chunked", "consensus_state", "num_unconfirmed_txs",
-	"signing_history",
+	"dump_consensus_state", "signing_history",
 }
 
 // requireTrustedChain makes all other methods refuse while the node's blocks may be those of a false chain.

@@ -2,7 +2,8 @@
 //
 // A term is an attribute with its value, an attribute alone, or the empty attribute that every item has. For each term
 // and height, one key lists the postings: the events that have the term. A query intersects such lists in the order of
-// heights, so it sorts nothing, and reads only the results of the requested page. See journal/event-search.md.
+// heights, so it sorts nothing, and reads only the results of the requested page.
+// See journal/decisions/event-search.md.
 //
 //	'c'                  the HeightSet of indexed heights
 //	'h' height           the block's fingerprint, its number of transactions and its terms, for its removal

@@ -171,7 +171,7 @@ func FuzzVerify(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	for _, count := range []int{1, 4, 12, 200, 667, 3000} {
+	for _, count := range []int{1, 4, 12, maxInterleavedCount, 200, 667, 3000} {
 		messages := signMessages(rand.New(rand.NewPCG(1, 1)), count, 100_000)
 		run := func(name string, verify func()) {
 			b.Run(fmt.Sprintf("count=%d/%s", count, name), func(b *testing.B) {

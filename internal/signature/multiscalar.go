@@ -22,11 +22,15 @@ func newTerm(coefficient []byte, point *affinePoint) term {
 	return created
 }
 
+// loadBits returns at least 25 bits of padded, from bit offset on.
+func (t *term) loadBits(offset uint) uint {
+	return uint(binary.LittleEndian.Uint32(t.padded[offset/8:])) >> (offset % 8)
+}
+
 // getDigit returns the signed digit of width bits that starts at bit offset (Booth's recoding). Its
 // magnitude is at most 2^(width-1), and sign is 1 if it is negative.
 func (t *term) getDigit(offset, width uint) (magnitude, sign uint) {
-	offset += 7 // The digit also reads the bit below it.
-	value := uint(binary.LittleEndian.Uint32(t.padded[offset/8:])) >> (offset % 8)
+	value := t.loadBits(offset + 7) // The digit also reads the bit below it.
 	sign = value >> width & 1
 	return ((value^-sign)&(1<<width-1) + 1) >> 1, sign
 }
@@ -38,26 +42,37 @@ type bucket struct {
 }
 
 // multiplier keeps the memory of a multiscalar multiplication for the next one.
-type multiplier struct{ buckets []bucket }
+type multiplier struct {
+	buckets []bucket
+	// addends holds those of each bit of a part.
+	addends [partBits][]addend
+}
 
-// sumTerms returns the sum of each coefficient times its point, by Pippenger's method.
-func (m *multiplier) sumTerms(terms []term) extendedPoint {
+// sumTerms returns the sum of each coefficient times its point, by Pippenger's method. Only the first
+// longCount coefficients may exceed weightBits.
+func (m *multiplier) sumTerms(terms []term, longCount int) extendedPoint {
 	// This width minimizes the multiplications when two thirds of the coefficients have half length.
 	width := uint(max(2, min(12, bits.Len(uint(len(terms)))*7/10)))
 	m.buckets = slices.Grow(m.buckets[:0], 1<<(width-1))[:1<<(width-1)]
 	total := identity
 	for window := (scalarBits + width - 1) / width; window > 0; window-- {
 		for range width {
-			total.add(&total)
+			total.doublePoint()
 		}
-		m.fillBuckets(terms, (window-1)*width, width)
+		if offset := (window - 1) * width; offset > weightBits {
+			m.fillBuckets(terms[:longCount], offset, width)
+		} else {
+			m.fillBuckets(terms, offset, width)
+		}
 		// Bucket i is part of i+1 of the running sums.
-		running := identity
+		var running preparedPoint
+		running.setPoint(&identity)
 		for index := len(m.buckets) - 1; index >= 0; index-- {
 			if bucket := &m.buckets[index]; bucket.isUsed {
-				running.add(&bucket.sum)
+				bucket.sum.addPrepared(&running)
+				running.setPoint(&bucket.sum)
 			}
-			total.add(&running)
+			total.addPrepared(&running)
 		}
 	}
 	return total

@@ -45,6 +45,11 @@ func (p *affinePoint) decode(encoded *[32]byte, x fp.Elt) bool {
 	if fp.Modp(&x); x[0]&1 != sign && x != (fp.Elt{}) {
 		return false
 	}
+	return p.setCoordinates(x, y)
+}
+
+// setCoordinates reports whether (x, y) is on the curve.
+func (p *affinePoint) setCoordinates(x, y fp.Elt) bool {
 	var left, right fp.Elt
 	fp.Mul(&right, &x, &y)
 	fp.Mul(&p.product, &right, &curveD)
@@ -71,37 +76,70 @@ func (p *extendedPoint) setAffine(source *affinePoint, sign uint) {
 
 // addAffine adds other to point, or subtracts it if sign is 1.
 func (p *extendedPoint) addAffine(other *affinePoint, sign uint) {
+	var c fp.Elt
 	fp.AddSub(&p.y, &p.x)
-	fp.Mul(&p.t, &p.t, &other.product)
+	fp.Mul(&c, &p.t, &other.product)
 	fp.Mul(&p.y, &p.y, &other.halves[sign&1])
 	fp.Mul(&p.x, &p.x, &other.halves[^sign&1])
-	p.completeAddition(sign)
+	p.completeAddition(&c, sign)
+}
+
+// preparedPoint holds y+x, y-x, 2z and 2dt of an extendedPoint, which every addition of it needs.
+type preparedPoint struct{ sum, difference, doubledZ, scaledT fp.Elt }
+
+func (p *preparedPoint) setPoint(source *extendedPoint) {
+	fp.Mul(&p.scaledT, &source.t, &curveTwoD)
+	fp.Add(&p.sum, &source.y, &source.x)
+	fp.Sub(&p.difference, &source.y, &source.x)
+	fp.Add(&p.doubledZ, &source.z, &source.z)
+}
+
+func (p *extendedPoint) addPrepared(other *preparedPoint) {
+	var c fp.Elt
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&c, &p.t, &other.scaledT)
+	fp.Mul(&p.z, &p.z, &other.doubledZ)
+	fp.Mul(&p.y, &p.y, &other.sum)
+	fp.Mul(&p.x, &p.x, &other.difference)
+	p.completeAddition(&c, 0)
 }
 
 // add adds other to point. Both may be the same.
 func (p *extendedPoint) add(other *extendedPoint) {
-	sum, difference := other.y, other.x
-	fp.AddSub(&sum, &difference)
-	fp.AddSub(&p.y, &p.x)
-	fp.Mul(&p.t, &p.t, &other.t)
-	fp.Mul(&p.z, &p.z, &other.z)
-	fp.Mul(&p.y, &p.y, &sum)
-	fp.Mul(&p.x, &p.x, &difference)
-	fp.Mul(&p.t, &p.t, &curveTwoD)
-	fp.Add(&p.z, &p.z, &p.z)
-	p.completeAddition(0)
+	var prepared preparedPoint
+	prepared.setPoint(other)
+	p.addPrepared(&prepared)
 }
 
-// completeAddition expects the paper's A, B, D and C in x, y, z and t. A sign of 1 negates C.
-func (p *extendedPoint) completeAddition(sign uint) {
+// completeAddition expects the paper's A, B and D in x, y and z, and overwrites its C. A sign of 1 negates C.
+func (p *extendedPoint) completeAddition(c *fp.Elt, sign uint) {
 	fp.AddSub(&p.y, &p.x)
-	sums := [2]fp.Elt{p.z, p.t}
-	fp.AddSub(&sums[0], &sums[1])
-	e, f, g, h := &p.x, &sums[^sign&1], &sums[sign&1], &p.y
+	fp.AddSub(&p.z, c)
+	sums := [2]*fp.Elt{&p.z, c}
+	e, f, g, h := &p.x, sums[^sign&1], sums[sign&1], &p.y
 	fp.Mul(&p.t, e, h)
-	fp.Mul(&p.z, f, g)
 	fp.Mul(&p.x, e, f)
 	fp.Mul(&p.y, g, h)
+	fp.Mul(&p.z, f, g)
+}
+
+// doublePoint follows section 3.3, with F and H negated. That negates all coordinates, and gives the same point.
+func (p *extendedPoint) doublePoint() {
+	var e, f fp.Elt
+	fp.Add(&e, &p.x, &p.y)
+	fp.Sqr(&p.x, &p.x)
+	fp.Sqr(&p.y, &p.y)
+	fp.Sqr(&f, &p.z)
+	fp.Sqr(&e, &e)
+	fp.AddSub(&p.y, &p.x)
+	g, h := &p.x, &p.y
+	fp.Add(&f, &f, &f)
+	fp.Sub(&e, &e, h)
+	fp.Sub(&f, &f, g)
+	fp.Mul(&p.t, &e, h)
+	fp.Mul(&p.z, &f, g)
+	fp.Mul(&p.y, g, h)
+	fp.Mul(&p.x, &e, &f)
 }
 
 func (p *extendedPoint) negate() {
@@ -112,7 +150,7 @@ func (p *extendedPoint) negate() {
 // isSmallOrder reports whether 8 times point is the identity.
 func (p extendedPoint) isSmallOrder() bool {
 	for range 3 {
-		p.add(&p)
+		p.doublePoint()
 	}
 	fp.Sub(&p.y, &p.y, &p.z)
 	return fp.IsZero(&p.x) && fp.IsZero(&p.y) && !fp.IsZero(&p.z)

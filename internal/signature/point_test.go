@@ -82,10 +82,17 @@ func FuzzSumTerms(f *testing.F) {
 		var terms []term
 		var scalars []*scalar.Scalar
 		var points []*curve.EdwardsPoint
-		for range termCount % 10_000 {
+		count, keyCount := int(termCount%10_000), random.IntN(int(termCount%10_000)+1)
+		var tables []*multiples
+		for index := range count {
 			encoded, coefficient, point := encodings[random.IntN(len(encodings))], drawBytes(), new(affinePoint)
 			coefficient[31] &= 0x1f
 			point.decode(&encoded, recoverX(&encoded))
+			if index < keyCount {
+				tables = append(tables, DecompressPoint(encoded).getMultiples())
+			} else {
+				clear(coefficient[weightBits/8:])
+			}
 			libraryScalar, _ := scalar.NewFromBits(coefficient[:])
 			libraryPoint, _ := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&encoded))
 			terms = append(terms, newTerm(coefficient[:], point))
@@ -94,7 +101,12 @@ func FuzzSumTerms(f *testing.F) {
 		}
 		expected := curve.NewCompressedEdwardsY().SetEdwardsPoint(curve.NewEdwardsPoint().MultiscalarMulVartime(scalars,
 			points))
-		require.Equal(t, expected[:], convertPoint(t, new(multiplier).sumTerms(terms)).Bytes())
+		var reused multiplier
+		for range 2 {
+			require.Equal(t, expected[:], convertPoint(t, reused.sumTerms(terms, keyCount)).Bytes())
+			interleaved := reused.sumInterleaved(terms[:keyCount], tables, terms[keyCount:])
+			require.Equal(t, expected[:], convertPoint(t, interleaved).Bytes())
+		}
 	})
 }
 
@@ -105,4 +117,8 @@ func TestValidBatchNeedsNoBisection(t *testing.T) {
 	require.Len(t, batch.entries, 100)
 	require.True(t, batch.sumResiduals(batch.entries).isSmallOrder())
 	require.True(t, batch.sumResiduals(batch.entries[30:]).isSmallOrder())
+	for index, key := range batch.keys {
+		batch.keys[index].Point = DecompressPoint(key.encoded)
+	}
+	require.True(t, batch.sumResiduals(batch.entries[30:]).isSmallOrder(), "with the keys' multiples")
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/mesh/feed"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 )
 
@@ -113,13 +114,14 @@ func (p *Protocol) releaseAnswers() {
 }
 
 func (p *Protocol) publishStatements(roots []chain.Hash, statements []core.Statement) {
+	slices.SortFunc(roots, compareHashes) // Equal lists are forwarded once.
 	body := encodeBody(roots, p.isInDemand, statements)
 	signature := p.mesh.Sign(p.getStatementSignBytes(p.directory.Own, body))
 	own := &signedStatement{signer: p.directory.Own, encoded: append(signature[:], body...), roots: roots}
 	if p.storeStatement(own) == nil {
 		return
 	}
-	for _, to := range p.mesh.GetPeers() {
+	for _, to := range slices.Concat(p.feeds.GetSubscribers(), p.feeds.DrawOthers(feed.MinRecipientCount)) {
 		p.sendStatements(to, kindOwnStatement, []*signedStatement{own})
 	}
 }

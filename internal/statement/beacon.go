@@ -2,6 +2,7 @@ package statement
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -14,7 +15,8 @@ import (
 const (
 	// beaconInterval is the least time between two beacons of one node.
 	beaconInterval = 50 * time.Millisecond
-	// In demand, each beacon goes to the beaconFanout peers that have waited longest for one, if for minBeaconWait.
+	// In demand, each beacon goes to beaconFanout peers or more. Only one that has waited for minBeaconWait gets a
+	// packet for it.
 	beaconFanout  = 2
 	minBeaconWait = 200 * time.Millisecond
 )
@@ -39,6 +41,7 @@ func (p *Protocol) renewBeacon() *beacon {
 	for len(p.beacons) > 0 && now-p.beacons[0].createdAt > waveLifetime {
 		p.beacons[0], p.beacons = nil, p.beacons[1:]
 	}
+	p.expireWaves()
 	added := &beacon{
 		drawnAt: p.options.ReadClock(), createdAt: now,
 		leaves: make([]chain.Hash, 1+len(p.peers)), receivedAt: make([]time.Duration, len(p.peers)),
@@ -54,18 +57,21 @@ func (p *Protocol) renewBeacon() *beacon {
 	return added
 }
 
-// sendBeacons spreads this node's nonces faster than its statuses would.
-func (p *Protocol) sendBeacons() {
-	getSentAt := func(peer *mesh.Peer) time.Duration { return p.peers[peer.Index].beaconSentAt }
-	for range beaconFanout {
-		var oldest *mesh.Peer
-		for _, peer := range p.mesh.GetPeers() {
-			if peer.IsUsable() && (oldest == nil || getSentAt(peer) < getSentAt(oldest)) {
-				oldest = peer
-			}
-		}
-		if oldest != nil && p.mesh.Now()-getSentAt(oldest) >= minBeaconWait {
-			p.mesh.SendUrgent(oldest, mesh.ProtocolStatements, 0, p.appendStatusHeader([]byte{kindBeacon}, oldest))
+// attachBeacon spreads this node's nonces faster than its statuses would, in packets that leave anyway.
+func (p *Protocol) attachBeacon(to *mesh.Peer) {
+	if p.isInDemand && p.mesh.Now()-p.peers[to.Index].beaconSentAt >= beaconInterval {
+		p.mesh.SendUrgent(to, mesh.ProtocolStatements, 0, p.appendStatusHeader([]byte{kindBeacon}, to))
+	}
+}
+
+// fillBeacons sends packets of its own, as far as fewer than beaconFanout have left in the last beaconInterval.
+func (p *Protocol) fillBeacons() {
+	getWait := func(peer *mesh.Peer) time.Duration { return p.mesh.Now() - p.peers[peer.Index].beaconSentAt }
+	peers := slices.DeleteFunc(slices.Clone(p.mesh.GetPeers()), func(peer *mesh.Peer) bool { return !peer.IsUsable() })
+	slices.SortFunc(peers, func(first, second *mesh.Peer) int { return cmp.Compare(getWait(first), getWait(second)) })
+	for index := range min(beaconFanout, len(peers)) {
+		if oldest := peers[len(peers)-1-index]; getWait(peers[index]) >= beaconInterval && getWait(oldest) >= minBeaconWait {
+			p.attachBeacon(oldest)
 		}
 	}
 }
@@ -79,9 +85,11 @@ func (p *Protocol) findBeacon(root chain.Hash) *beacon {
 	return nil
 }
 
+func compareHashes(first, second chain.Hash) int { return bytes.Compare(first[:], second[:]) }
+
 // hashPair ignores the order of its arguments. A root only has to prove that it was computed after its leaves.
 func hashPair(first, second chain.Hash) chain.Hash {
-	if bytes.Compare(first[:], second[:]) > 0 {
+	if compareHashes(first, second) > 0 {
 		return hashPair(second, first)
 	}
 	var joined [2 * sha256.Size]byte

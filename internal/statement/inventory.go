@@ -30,37 +30,39 @@ const (
 // answers holds the verified statements for one wave.
 type answers struct {
 	statements []*signedStatement
-	nodes      map[mesh.NodeID]struct{}
-	// nodeCounts is keyed by Identity.FindMember.
-	nodeCounts map[chain.Address]int
+	// nodes is keyed by the prefix of a node's ID, and nodeCounts by that of its Identity.FindMember.
+	nodes      map[uint64]struct{}
+	nodeCounts map[uint64]int
 	filter     chain.Bitmap
 }
+
+// getPrefix is too long for a search for another key with the same one.
+func getPrefix(id []byte) uint64 { return binary.BigEndian.Uint64(id) }
 
 // newAnswers gives the filter about two bits per validator.
 func newAnswers(validatorCount int) answers {
 	shift := min(max(bits.Len(uint(validatorCount/4)), minFilterShift), maxFilterShift)
-	return answers{
-		nodes: map[mesh.NodeID]struct{}{}, nodeCounts: map[chain.Address]int{}, filter: make(chain.Bitmap, 1<<shift),
-	}
+	return answers{nodes: map[uint64]struct{}{}, nodeCounts: map[uint64]int{}, filter: make(chain.Bitmap, 1<<shift)}
 }
 
 func (a *answers) hasRoomFor(state *chain.State, signer *identity.Identity) bool {
-	if _, hasAnswered := a.nodes[signer.Node]; hasAnswered {
+	if _, hasAnswered := a.nodes[getPrefix(signer.Node[:])]; hasAnswered {
 		return false
 	}
 	member, isMember := signer.FindMember(state)
-	return isMember && a.nodeCounts[member] < maxNodesPerValidator || !isMember && a.nodeCounts[member] < maxOutsiders
+	count := a.nodeCounts[getPrefix(member[:])]
+	return isMember && count < maxNodesPerValidator || !isMember && count < maxOutsiders
 }
 
 func (a *answers) addNode(state *chain.State, signer *identity.Identity) {
 	member, _ := signer.FindMember(state)
-	a.nodes[signer.Node] = struct{}{}
-	a.nodeCounts[member]++
+	a.nodes[getPrefix(signer.Node[:])] = struct{}{}
+	a.nodeCounts[getPrefix(member[:])]++
 }
 
 // computeFilterIndex differs between waves, so that two nodes do not hide each other's statements for long.
 func (w *wave) computeFilterIndex(node mesh.NodeID, filter chain.Bitmap) int {
-	product := binary.BigEndian.Uint64(node[:]) * (binary.BigEndian.Uint64(w.root[rootPrefixBytes:]) | 1)
+	product := getPrefix(node[:]) * (binary.BigEndian.Uint64(w.root[rootPrefixBytes:]) | 1)
 	return int(product >> bits.LeadingZeros64(uint64(8*len(filter)-1)))
 }
 

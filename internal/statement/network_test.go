@@ -31,6 +31,7 @@ type testNode struct {
 	signerStopTimes map[chain.Address]time.Duration
 	checkCount      int
 	isLying         bool
+	overloadDelay   time.Duration
 }
 
 type cluster struct {
@@ -69,7 +70,8 @@ func (c *cluster) addNode(validatorIndexes ...int) *testNode {
 		m.SetStatusInterval(time.Second)
 		n.latest, n.votingTimes = map[chain.Address]core.Statement{}, map[chain.Address]time.Duration{}
 		n.Protocol = New(m, feed.New(m), identitytest.NewDirectory(m, c.state, n.keys, &n.checkCount), Options{
-			ReadClock: c.Now, GetOverloadDelay: func() time.Duration { return 0 }, RequestAnswers: func() {},
+			ReadClock: c.Now, GetOverloadDelay: func() time.Duration { return n.overloadDelay },
+			RequestAnswers:     func() {},
 			DrawNonce:          func() chain.Hash { return sha256.Sum256(fmt.Append(nil, m.Random.Uint64())) },
 			GetAnswerAges:      func() map[chain.Address]time.Duration { return n.getAnswerAges(c.Now()) },
 			OnStatements:       n.recordStatements,

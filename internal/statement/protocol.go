@@ -30,7 +30,7 @@ import (
 const (
 	// The body of kindWave is one of the receiver's beacons, and the siblings that lead from it to the signed root.
 	kindWave byte = iota
-	// That of the others is what encodeBody writes.
+	// That of the others is what encodeBody writes. It has no roots if they are those of the previous item.
 	kindOwnStatement
 	KindForwardedStatements
 	// kindBeacon has the header of a status instead.
@@ -108,6 +108,7 @@ func New(m *mesh.Mesh, feeds *feed.Feeds, directory *identity.Directory, options
 		lastSeenTimes: map[chain.Address]time.Duration{}, demandTimes: map[chain.Address]time.Duration{},
 		statedHeights: map[chain.Address]int64{},
 	}
+	m.BeforeFlush = p.attachBeacon
 	feeds.Register(mesh.ProtocolStatements, topic{p})
 	return p
 }
@@ -133,6 +134,7 @@ func (t topic) HandleMessage(from *mesh.Peer, message []byte) error {
 		return fmt.Errorf("statement message has unknown kind %.1x", message)
 	}
 	virtual.Charge(virtual.TableLookup, len(message)/8)
+	var previous *signedStatement
 	for items := message[1:]; len(items) > 0; {
 		signer, sized, err := t.directory.DecodeAlias(from, items)
 		if err != nil {
@@ -144,8 +146,8 @@ func (t topic) HandleMessage(from *mesh.Peer, message []byte) error {
 		signed := sized[2:][:signatureBytes+int(binary.BigEndian.Uint16(sized))]
 		if items = sized[2+len(signed):]; message[0] == kindWave {
 			err = t.handleWave(from, signer, chain.Signature(signed), signed[signatureBytes:])
-		} else {
-			err = t.handleStatement(from, signer, signed)
+		} else if previous, err = decodeStatement(signer, signed, previous); err == nil {
+			err = t.handleStatement(from, previous)
 		}
 		if err != nil {
 			return err

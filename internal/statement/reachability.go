@@ -64,17 +64,43 @@ func (p *Protocol) FindProvenHeight() int64 {
 		return cmp.Compare(heights[second], heights[first])
 	}) {
 		if power += state.Validators.GetPower(validator); state.Validators.ExceedsOneThird(power) {
-			return heights[validator]
+			p.provenHeight = heights[validator]
+			return p.provenHeight
 		}
 	}
 	return state.Height
 }
 
-// ObserveCommit records that the signers of commit, who are members of validators, could vote at seenAt.
-func (r *Reachability) ObserveCommit(validators *chain.ValidatorSet, commit *chain.VoteGroup, seenAt time.Duration) {
-	for index := range commit.Signers.All() {
+// ObserveSigners records that signers, who are members of validators, could vote at seenAt.
+func (r *Reachability) ObserveSigners(validators *chain.ValidatorSet, signers chain.Bitmap, seenAt time.Duration) {
+	for index := range signers.All() {
 		r.observeValidator(validators.At(index).Address, seenAt)
 	}
+}
+
+// SelectSeen returns those of signers, who are members of validators, that have not timed out.
+func (r *Reachability) SelectSeen(validators *chain.ValidatorSet, signers chain.Bitmap) (seen chain.Bitmap) {
+	for index := range signers.All() {
+		if _, isSeen := r.lastSeenTimes[validators.At(index).Address]; isSeen {
+			seen.Set(index)
+		}
+	}
+	return seen
+}
+
+// findQuorumTime returns the latest time since which over two thirds of the power has been seen, or zero.
+func (r *Reachability) findQuorumTime(validators *chain.ValidatorSet) time.Duration {
+	powers := map[time.Duration]int64{}
+	for validator, seenAt := range r.lastSeenTimes {
+		powers[seenAt] += validators.GetPower(validator)
+	}
+	var power int64
+	for _, seenAt := range slices.Backward(slices.Sorted(maps.Keys(powers))) {
+		if power += powers[seenAt]; validators.HasQuorum(power) {
+			return seenAt
+		}
+	}
+	return 0
 }
 
 // ListReachable returns the current validators that have signed a recent commit or statement.
@@ -86,7 +112,11 @@ func (p *Protocol) ListReachable() chain.Bitmap {
 		}
 	}
 	// Over slow links a statement is old on arrival, and must last until the next one.
-	timeout := 2*state.Params.BlockInterval() + reachabilityMargin + 4*p.options.GetOverloadDelay()
+	timeout := 2*state.Params.BlockInterval() + reachabilityMargin
+	if delay := p.options.GetOverloadDelay(); delay > 0 {
+		// A longer route also counts as an overload, but does not delay the statements of a quorum by as much.
+		timeout += 4 * min(delay, now-tracker.findQuorumTime(state.Validators))
+	}
 	if p.isInDemand {
 		timeout += 2 * min(tracker.waveAge, maxTurnTimeout)
 	}

@@ -25,10 +25,15 @@ const (
 	// In one of independentRoundCount rounds some node starts a wave out of turn. So a starter whose waves are old, or
 	// differ between nodes, cannot keep statements from them.
 	independentRoundCount = 4
+	// The peers' heights postpone a wave for at most catchUpTimeout after the node's start or last applied block.
+	catchUpTimeout = 3 * time.Second
 )
 
 // scheduler decides when this node starts a wave. Any wave serves all nodes, so mostly one node starts each round's.
 type scheduler struct {
+	// ArePeersAhead, if set, reports whether the peers claim several more blocks than the node has.
+	ArePeersAhead func() bool
+
 	isInDemand                      bool
 	demandStartedAt, roundStartedAt time.Duration
 	demandTimer                     *mesh.Timer
@@ -41,6 +46,9 @@ type scheduler struct {
 	independentAt time.Duration
 	// roundTimes has the signedAfter of the last two rounds, the earlier first.
 	roundTimes [2]time.Duration
+	// provenHeight is the last result of FindProvenHeight.
+	provenHeight, appliedHeight int64
+	appliedAt                   time.Duration
 }
 
 // SetDemand starts or stops asking every validator for its statement, about once a second.
@@ -50,6 +58,12 @@ func (p *Protocol) SetDemand(isActive bool) {
 		p.demandTimer.Reset(0)
 	}
 	p.isInDemand = isActive
+}
+
+// SetAppliedHeight follows each applied block. A node starts no wave while it lacks two blocks that statements have
+// proved, or catches up with its peers, so a catch-up does not load the chain.
+func (p *Protocol) SetAppliedHeight(height int64) {
+	p.appliedHeight, p.appliedAt = height, p.mesh.Now()
 }
 
 // GetPreviousPollTime returns the SignedAfter of the answers to the last round but one. Those to the last one may
@@ -100,10 +114,14 @@ func (p *Protocol) handleDemandTimer() {
 	}
 	now, overloadDelay := p.mesh.Now(), p.options.GetOverloadDelay()
 	p.demandTimer.Reset(beaconInterval + overloadDelay/16)
-	p.sendBeacons()
+	p.fillBeacons()
 	usableCount, demandCount := p.countPeers()
 	if usableCount == 0 { // Nobody can answer.
 		p.roundTimes = [2]time.Duration{p.options.ReadClock(), p.options.ReadClock()}
+		return
+	}
+	if p.provenHeight > max(p.appliedHeight, p.directory.State.Height)+1 ||
+		now < p.appliedAt+catchUpTimeout && p.ArePeersAhead != nil && p.ArePeersAhead() {
 		return
 	}
 	if p.turnDelay < 0 {

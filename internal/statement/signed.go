@@ -57,19 +57,29 @@ func appendFlagged(body []byte, value int64, flag bool) []byte {
 
 func (s *signedStatement) getBody() []byte { return s.encoded[signatureBytes:] }
 
-func decodeRoots(body []byte) (roots []chain.Hash, err error) {
+// getValues returns what follows the roots.
+func (s *signedStatement) getValues() []byte { return s.getBody()[1+len(s.roots)*sha256.Size:] }
+
+// decodeStatement copies an item of a list. previous is nil for the first.
+func decodeStatement(signer *identity.Identity, signed []byte, previous *signedStatement) (*signedStatement, error) {
+	signature, body := signed[:signatureBytes], signed[signatureBytes:]
+	if len(body) > 0 && body[0] == 0 && previous != nil {
+		encoded := slices.Concat(signature, previous.getBody()[:1+len(previous.roots)*sha256.Size], body[1:])
+		return &signedStatement{signer, encoded, previous.roots}, nil
+	}
 	if len(body) == 0 || body[0] == 0 || body[0] > maxRoots || len(body) <= 1+int(body[0])*sha256.Size {
 		return nil, errMalformed
 	}
+	decoded := &signedStatement{signer: signer, encoded: slices.Clone(signed)}
 	for root := range slices.Chunk(body[1:1+int(body[0])*sha256.Size], sha256.Size) {
-		roots = append(roots, chain.Hash(root))
+		decoded.roots = append(decoded.roots, chain.Hash(root))
 	}
-	return roots, nil
+	return decoded, nil
 }
 
 // decodeKeys returns a statement for each of the signer's keys, without SignedAfter.
 func (s *signedStatement) decodeKeys() (statements []core.Statement, isInDemand bool, err error) {
-	remainder, values := s.getBody()[1+len(s.roots)*sha256.Size:], []uint64(nil)
+	remainder, values := s.getValues(), []uint64(nil)
 	for len(remainder) > 0 && len(values) <= len(s.signer.Validators) {
 		value, size := binary.Uvarint(remainder)
 		if size <= 0 {
@@ -95,12 +105,20 @@ func (p *Protocol) getStatementSignBytes(signer *identity.Identity, body []byte)
 
 // sendStatements follows the waves that they answer, which were queued for every peer when they arrived.
 func (p *Protocol) sendStatements(to *mesh.Peer, kind byte, statements []*signedStatement) {
-	var items []byte
+	var items, shortened []byte
+	statements = slices.SortedStableFunc(slices.Values(statements), func(first, second *signedStatement) int {
+		return slices.CompareFunc(first.roots, second.roots, compareHashes)
+	})
 	for index, statement := range statements {
 		if !canSend(to) {
 			return
 		}
-		items = p.appendItem(items, to, statement.signer, statement.encoded)
+		signed := statement.encoded
+		if len(items) > 0 && slices.Equal(statement.roots, statements[index-1].roots) {
+			shortened = append(append(append(shortened[:0], signed[:signatureBytes]...), 0), statement.getValues()...)
+			signed = shortened
+		}
+		items = p.appendItem(items, to, statement.signer, signed)
 		if index+1 == len(statements) || len(items) > maxListBytes || !p.directory.HasRoom(to, statements[index+1].signer) {
 			p.mesh.SendUrgent(to, mesh.ProtocolStatements, 0, []byte{kind}, items)
 			items = items[:0]
@@ -116,8 +134,8 @@ func (p *Protocol) forgeStatements(root chain.Hash) {
 		for _, statement := range earlier.statements {
 			if !isForged[statement.signer.Node] {
 				isForged[statement.signer.Node] = true
-				forged = append(forged, &signedStatement{signer: statement.signer, encoded: slices.Clone(statement.encoded)})
-				copy(forged[len(forged)-1].getBody()[1:], root[:])
+				encoded := slices.Concat(statement.encoded[:signatureBytes], []byte{1}, root[:], statement.getValues())
+				forged = append(forged, &signedStatement{statement.signer, encoded, []chain.Hash{root}})
 			}
 		}
 	}

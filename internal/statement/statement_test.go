@@ -51,6 +51,44 @@ func TestLoadIsIndependentOfAskers(t *testing.T) {
 	}
 }
 
+func TestBeaconsJoinOtherPackets(t *testing.T) {
+	c := newMesh(t, 16, 30, 12)
+	n := c.nodes[0]
+	// It drops the waves and statements, so only beacons can add packets.
+	n.Mesh.IsWithheld = func(protocol mesh.ProtocolID, header []byte) bool {
+		return protocol != mesh.ProtocolStatements || header[0] != kindBeacon
+	}
+	countPackets := func() int {
+		n.SentPackets = 0
+		c.Run(4 * time.Second)
+		return n.SentPackets
+	}
+	n.Call(func() { n.Mesh.SetStatusInterval(300 * time.Millisecond) })
+	countPackets()
+	idleCount := countPackets()
+	if setDemand(n); countPackets() > idleCount*11/10 {
+		t.Errorf("a node in demand sends %d packets, expected about the %d of its statuses", n.SentPackets, idleCount)
+	}
+}
+
+func TestListHasEqualRootsOnce(t *testing.T) {
+	c := newMesh(t, 17, 20, 4)
+	setDemand(c.nodes...)
+	c.waitForStatements(5*time.Second, c.nodes, c.nodes)
+	c.Run(5 * time.Second)
+	n := c.nodes[0]
+	listed := n.listRepairedWaves()[1]
+	n.Call(func() {
+		to := n.Mesh.GetPeers()[0]
+		n.sendStatements(to, KindForwardedStatements, listed.statements) // It introduces the signers.
+		before := to.GetUnacknowledgedBytes()
+		n.sendStatements(to, KindForwardedStatements, listed.statements)
+		if size := (to.GetUnacknowledgedBytes() - before) / len(listed.statements); size >= signatureBytes+len(listed.root) {
+			t.Errorf("a statement takes %d bytes, expected less than a signature and a root", size)
+		}
+	})
+}
+
 func TestFollowerAloneGetsStatementsOverLineOfLinks(t *testing.T) {
 	c := newCluster(t, 3, 4)
 	for _, indexes := range [][]int{nil, {0}, nil, nil, {1, 2}, nil, {3}} {
@@ -240,7 +278,7 @@ func TestLaggingNodeLearnsOfHaltButNotFromSmallValidators(t *testing.T) {
 	}
 }
 
-func TestProveHeightOfOverOneThird(t *testing.T) {
+func TestProveHeightOfOverOneThirdAndPauseUntilItIsNear(t *testing.T) {
 	c := newMesh(t, 15, 6, 3)
 	for index, height := range []int64{1000, 1000, 40, 20, 0} {
 		c.nodes[1+index].setStatements(core.Statement{Height: height, CanVote: true})
@@ -250,6 +288,26 @@ func TestProveHeightOfOverOneThird(t *testing.T) {
 	if height := c.nodes[0].FindProvenHeight(); height != 40 {
 		t.Errorf("proven height is %d, expected 40", height)
 	}
+	c.Run(2 * time.Second)
+	if _, checks := c.measureLoad(3*time.Second, c.nodes); checks != 0 {
+		t.Errorf("nodes verify %d signatures a second while the asker is 40 blocks behind, expected none", checks)
+	}
+	c.nodes[0].SetAppliedHeight(39)
+	c.waitForStatements(time.Second, c.nodes[:1], c.nodes)
+}
+
+func TestCatchUpPostponesWavesOnlyWhileItAdvances(t *testing.T) {
+	c := newMesh(t, 15, 6, 3)
+	asker := c.nodes[0]
+	asker.ArePeersAhead = func() bool { return true }
+	asker.Call(func() {
+		asker.SetAppliedHeight(1)
+		asker.SetDemand(true)
+	})
+	if _, checks := c.measureLoad(catchUpTimeout-time.Second, c.nodes); checks != 0 {
+		t.Errorf("nodes verify %d signatures a second while the asker catches up, expected none", checks)
+	}
+	c.waitForStatements(2*time.Second, c.nodes[:1], c.nodes)
 }
 
 func TestProveEveryLeafUnderRoot(t *testing.T) {

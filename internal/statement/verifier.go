@@ -1,7 +1,6 @@
 package statement
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -40,11 +39,8 @@ type copyKey struct {
 	encoded string
 }
 
-func (p *Protocol) handleStatement(from *mesh.Peer, signer *identity.Identity, encoded []byte) (err error) {
-	statement, state := &signedStatement{signer: signer, encoded: encoded}, &p.peers[from.Index]
-	if statement.roots, err = decodeRoots(statement.getBody()); err != nil {
-		return err
-	}
+func (p *Protocol) handleStatement(from *mesh.Peer, statement *signedStatement) error {
+	signer, encoded, state := statement.signer, statement.encoded, &p.peers[from.Index]
 	if len(p.listUnansweredWaves(statement)) == 0 || p.queuedCopies[copyKey{signer, string(encoded)}] ||
 		state.unverifiedBytes > maxUnverifiedBytes || !signer.IsAffordable(p.directory.State) {
 		return nil
@@ -53,7 +49,6 @@ func (p *Protocol) handleStatement(from *mesh.Peer, signer *identity.Identity, e
 	if err != nil {
 		return err
 	}
-	statement.encoded = bytes.Clone(encoded) // It outlives its packet.
 	state.unverifiedBytes += len(encoded)
 	p.queuedCopies[copyKey{signer, string(encoded)}] = true
 	p.queue = append(p.queue, receivedStatement{statement, from, keys, isInDemand})

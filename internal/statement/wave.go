@@ -26,8 +26,8 @@ const (
 	sharedWaveBurst      = 8
 	// maxWaves bounds the retained waves. The oldest is dropped.
 	maxWaves = 256
-	// maxWaveDelay bounds how long a wave waits for a packet to a peer.
-	maxWaveDelay = 150 * time.Millisecond
+	// A wave leaves at once for waveFanout peers. For the others it waits for a packet that leaves anyway.
+	waveFanout = 8
 )
 
 // wave is a root that is known to depend on a recent nonce of this node.
@@ -128,11 +128,11 @@ func (p *Protocol) selectWaveBudget(starter *identity.Identity) *rate.Limiter {
 }
 
 // forwardWave extends path, which leads from own to the root, to each peer whose beacon own covers. A peer passes on
-// its first path, so an older beacon waits longer: the paths that spread then prove the most recent nonces.
+// its first path, so those with the latest beacons get it first: the paths that spread then prove recent nonces.
 func (p *Protocol) forwardWave(
 	from *mesh.Peer, starter *identity.Identity, signature chain.Signature, own *beacon, path []byte,
 ) {
-	levels := buildTree(own.leaves)
+	levels, arrivalTimes := buildTree(own.leaves), slices.Sorted(slices.Values(own.receivedAt))
 	for _, to := range p.mesh.GetPeers() {
 		index := 1 + to.Index
 		if to == from || !canSend(to) || index >= len(own.leaves) || own.leaves[index] == (chain.Hash{}) ||
@@ -140,7 +140,10 @@ func (p *Protocol) forwardWave(
 			continue
 		}
 		if siblings := encodePath(levels, index); len(siblings)+len(path) <= maxPathBytes {
-			delay := min((own.createdAt-own.receivedAt[to.Index])/2, maxWaveDelay)
+			var delay time.Duration
+			if own.receivedAt[to.Index] < arrivalTimes[max(0, len(arrivalTimes)-waveFanout)] {
+				delay = mesh.MaxStatusInterval
+			}
 			item := p.appendItem(nil, to, starter, slices.Concat(signature[:], own.leaves[index][:], siblings, path))
 			p.mesh.SendUrgent(to, mesh.ProtocolStatements, delay, []byte{kindWave}, item)
 		}
@@ -150,18 +153,23 @@ func (p *Protocol) forwardWave(
 // canSend is false for a peer that is so far behind that further floods would get it disconnected.
 func canSend(to *mesh.Peer) bool { return to.GetUnacknowledgedBytes() < mesh.MaxUnacknowledgedBytes/4 }
 
-func (p *Protocol) addWave(root chain.Hash, own *beacon, pathBytes int) {
+// expireWaves leaves room for one.
+func (p *Protocol) expireWaves() {
 	now := p.mesh.Now()
 	for len(p.waves) >= maxWaves || len(p.waves) > 0 && now-p.waves[0].admittedAt > waveLifetime {
 		p.waves[0], p.waves = nil, p.waves[1:]
 	}
 	for _, earlier := range p.waves {
-		if now-earlier.admittedAt > 2*repairPeriod {
+		if now-earlier.admittedAt > repairPeriod+time.Second {
 			earlier.statements = nil
 		}
 	}
+}
+
+func (p *Protocol) addWave(root chain.Hash, own *beacon, pathBytes int) {
+	p.expireWaves()
 	added := &wave{
-		root: root, admittedAt: now, signedAfter: own.drawnAt, forwardedPathBytes: pathBytes,
+		root: root, admittedAt: p.mesh.Now(), signedAfter: own.drawnAt, forwardedPathBytes: pathBytes,
 		answers: newAnswers(p.directory.State.Validators.Len()),
 	}
 	p.waves = append(p.waves, added)

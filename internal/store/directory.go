@@ -115,17 +115,7 @@ func (d directory) removeSegments(segments []*segment) error {
 // writeFileDurably creates name so that a power loss leaves either all of content or no file.
 // It consumes content.
 func (d directory) writeFileDurably(name string, content []byte) error {
-	file, err := d.fs.Create(d.getPath(temporaryName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = file.Write(content); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := d.fs.Rename(d.getPath(temporaryName), d.getPath(name)); err != nil {
+	if err := durable.ReplaceFile(d.fs, d.getPath(temporaryName), d.getPath(name), content); err != nil {
 		return err
 	}
 	return durable.SyncDirectory(d.fs, d.path)

@@ -20,7 +20,7 @@ import (
 
 // The hash index merges the index files of sealed segments into one database, so that a lookup in an archive does not
 // read each of them. An entry only names a candidate, which the lookup verifies, so an obsolete one is harmless.
-// Segments are merged in groups, since Pebble's compactions cost by the key. See journal/archive-lookup.md.
+// Segments are merged in groups, since Pebble's compactions cost by the key. See journal/decisions/archive-lookup.md.
 //
 //	'e' the first 16 bits of a hash, a group    for each entry, the next 32 bits and its height as a varint
 //	's' a segment's name, its last height       empty; written after all entries of its group

@@ -62,23 +62,35 @@ func (i *segmentIndex) withBlock(
 // damaged one fails its checksums and is rebuilt. After an error the result is index itself.
 func (s *Store) writeIndexFile(item *segment, index *segmentIndex) (*segmentIndex, error) {
 	var buckets [bucketCount][]byte
+	byteCount := 0
+	for _, entries := range index.blockEntries {
+		byteCount += len(entries) * entrySize
+	}
+	for bucket := range buckets {
+		buckets[bucket] = make([]byte, 0, byteCount/bucketCount*9/8)
+	}
 	for _, entries := range index.blockEntries {
 		for _, entry := range entries {
 			buckets[getBucket(entry)] = binary.LittleEndian.AppendUint64(buckets[getBucket(entry)], entry)
 		}
 	}
 	wire := &storepb.IndexDirectory{CommitOffsets: index.commitOffsets}
-	var content []byte
+	content := make([]byte, 0, byteCount+bucketCount*recordHeaderSize)
 	for _, bucket := range buckets {
 		wire.BucketOffsets = append(wire.BucketOffsets, int64(len(content)))
-		content = append(content, encodeRecord(indexFormatVersion, &storepb.Record{}, bucket)...)
+		content = append(content, encodeRecordPrefix(indexFormatVersion, &storepb.Record{}, bucket)...)
+		content = append(content, bucket...)
 	}
 	prefix := encodeRecord(indexFormatVersion, &storepb.Record{IndexDirectory: wire}, nil)
 	file, err := s.directory.fs.Create(s.directory.getPath(item.indexName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return index, err
 	}
-	_, err = file.Write(slices.Concat(prefix, content))
+	for _, part := range [][]byte{prefix, content} {
+		if err == nil {
+			_, err = file.Write(part)
+		}
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return index, err
 	}

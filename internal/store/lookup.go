@@ -44,14 +44,12 @@ func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
 func (s *Store) FindTransactionsFrom(hash chain.Hash, firstHeight int64) ([]Location, error) {
 	var locations []Location
 	err := s.visitCandidateHeights(hash, firstHeight, func(height int64) (bool, error) {
-		block, _, err := s.LoadBlock(height)
+		positions, err := s.loadPositions(height)
 		if err != nil {
 			return false, err
 		}
-		for index, candidate := range slices.Backward(chain.HashEachTransaction(block.Transactions)) {
-			if candidate == hash {
-				locations = append(locations, Location{height, index})
-			}
+		for _, index := range positions.listIndexes(hash) {
+			locations = append(locations, Location{height, index})
 		}
 		return false, nil
 	})

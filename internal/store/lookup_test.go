@@ -32,3 +32,23 @@ func TestSearchThatOverlapsRepairIsIncomplete(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []store.Location{{Height: 17, Index: 3}}, locations)
 }
+
+// An origin that returns after a halt sends its whole backlog again, which one large block may hold by then.
+func TestLookupsOfOneBlockReadItOnce(t *testing.T) {
+	entries := newHistory(t, 3)
+	var readCount atomic.Int64
+	target := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	})))
+	entries.commitThrough(t, target, 3)
+	for index, hash := range entries[3].TransactionHashes {
+		readCount.Store(0)
+		locations, err := target.FindTransactions(hash)
+		require.NoError(t, err)
+		require.Contains(t, locations, store.Location{Height: 3, Index: index})
+		require.Equal(t, index == 0, readCount.Load() > 0, "index=%d read_count=%d", index, readCount.Load())
+	}
+}

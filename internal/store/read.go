@@ -12,6 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
@@ -199,7 +200,7 @@ func (s *Store) readCommittedBlock(commit commitRecord) (*chain.Block, chain.Blo
 	if err != nil {
 		return nil, id, err
 	}
-	block, err := chain.DecodeBlock(encoded)
+	block, err := chain.DecodeBlock(virtual.ShareReadOnly(encoded))
 	return block, id, err
 }
 

@@ -30,8 +30,9 @@ func (s *Store) continueFrom(checkpoint Checkpoint, base int64) error {
 			return err
 		}
 		s.stateCache.Store(nil)
+		s.positionCache.Purge()
 		s.recordDamage(nil, skipped)
-		if height > 0 && base > height {
+		if !checkpoint.State.IsGenesis() && base > height {
 			if err := s.removeOldestSegments(len(s.segments) - 1); err != nil {
 				return err
 			}

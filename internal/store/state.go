@@ -57,6 +57,9 @@ func (s *Store) LoadValidators(height int64) (*chain.ValidatorSet, error) {
 	if err != nil {
 		return nil, err
 	}
+	if state.IsGenesis() {
+		return nil, fmt.Errorf("validators of height %d: %w", height, ErrNotFound)
+	}
 	return state.LastValidators, nil
 }
 

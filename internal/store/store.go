@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
@@ -72,8 +73,9 @@ type Store struct {
 	hasUnusedSegment bool
 
 	// stateCache holds the last derived state, so that reading consecutive heights derives each once.
-	stateCache atomic.Pointer[chain.State]
-	linkCache  atomic.Pointer[Link]
+	stateCache    atomic.Pointer[chain.State]
+	linkCache     atomic.Pointer[Link]
+	positionCache *lru.Cache[int64, transactionPositions]
 
 	hashIndex indexdb.Database
 }
@@ -93,7 +95,9 @@ func Open(fs vfs.FS, path string) (*Store, error) {
 // Load locks and reads the store in path, and changes no stored byte. ResumeLog must precede every write. An empty
 // store accepts blocks only after Reset.
 func Load(fs vfs.FS, path string) (*Store, error) {
-	s := &Store{directory: directory{fs, path}, segmentSize: defaultSegmentSize, base: 1}
+	s := &Store{
+		directory: directory{fs, path}, segmentSize: defaultSegmentSize, base: 1, positionCache: newPositionCache(),
+	}
 	err := durable.CreateDirectory(fs, path)
 	if err != nil {
 		return nil, fmt.Errorf("create block store %s: %w", path, err)

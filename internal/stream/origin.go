@@ -3,18 +3,10 @@ package stream
 import (
 	"container/list"
 	"fmt"
-	"iter"
 )
 
 // Link is the position of an entry in its stream.
 type Link struct{ ID, Previous ID }
-
-// Excerpt is what is still pending of an entry. Its Previous is the nearest earlier entry with a pending transaction.
-// Unlike an Entry, it cannot be checked against its ID.
-type Excerpt struct {
-	Link
-	Transactions [][]byte
-}
 
 // Sequence numbers the transactions of one Origin from 1. It never leaves the node.
 type Sequence uint64
@@ -190,14 +182,6 @@ func (o *Origin) MarkReplicated(id ID) {
 	}
 }
 
-// ResetReplication follows the loss of the other nodes' copies.
-func (o *Origin) ResetReplication() {
-	o.firstUnreplicated = o.entries.Front()
-	for _, element := range o.byID {
-		getSealed(element).isReplicated = false
-	}
-}
-
 // IsReplicated reports whether other nodes hold every pending transaction up to sequence.
 func (o *Origin) IsReplicated(sequence Sequence) bool {
 	return sequence <= o.sealedSequence &&
@@ -208,28 +192,4 @@ func (o *Origin) IsReplicated(sequence Sequence) bool {
 // origin's disk and at another node.
 func (o *Origin) IsAccepted(sequence Sequence) bool {
 	return sequence <= o.durableSequence && o.IsReplicated(sequence)
-}
-
-// GetEntryID returns the entry of a pending transaction, which must be sealed.
-func (o *Origin) GetEntryID(sequence Sequence) ID { return getSealed(o.getPending(sequence).entry).id }
-
-// GetExcerpt takes the ID of an entry that has a pending transaction.
-func (o *Origin) GetExcerpt(id ID) Excerpt {
-	element := o.byID[id]
-	excerpt := Excerpt{Link: Link{ID: id, Previous: getPreviousID(element)}}
-	for _, transaction := range o.appendPending(nil, element) {
-		excerpt.Transactions = append(excerpt.Transactions, transaction.content)
-	}
-	return excerpt
-}
-
-// IterateUnreplicated yields the entries that no other node is known to hold, oldest first.
-func (o *Origin) IterateUnreplicated() iter.Seq[Excerpt] {
-	return func(yield func(Excerpt) bool) {
-		for element := o.firstUnreplicated; element != nil; element = element.Next() {
-			if sealed := getSealed(element); !sealed.isReplicated && !yield(o.GetExcerpt(sealed.id)) {
-				return
-			}
-		}
-	}
 }

@@ -6,16 +6,19 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
-	"github.com/haltsafe/haltsafe/internal/votefeed/votestore"
+	"github.com/haltsafe/haltsafe/internal/mesh/feed"
 )
 
 const (
 	// flushInterval spaces the batches of votes that meet no threshold. Each costs a packet per subscriber.
 	flushInterval = 30 * time.Millisecond
-	// An own precommit for a block goes to all peers, since the next block should record it whatever its power. Other
-	// votes go to minRecipientCount peers, and to one more for each recipientsPerTotalPower-th of the power.
-	minRecipientCount       = 8
+	// An own vote goes to feed.MinRecipientCount peers, and to one more for each recipientsPerTotalPower-th of the power.
 	recipientsPerTotalPower = 1000
+	// A slowdown divides that count by up to maxRecipientDivisor. All subscribers still get the vote.
+	maxRecipientDivisor = 2
+	// The next block should record a precommit whatever its power. So it goes to all peers if its block is already
+	// applied, or if no feed has sent it back within echoTimeout, since its recipients may all withhold.
+	echoTimeout = 300 * time.Millisecond
 	// maxBroadcastVotes bounds the own votes that go beyond the subscribers. More are a certificate of many nodes.
 	maxBroadcastVotes = 256
 	// maxArrivals bounds the groups whose senders are remembered. The others may get their votes back.
@@ -25,7 +28,7 @@ const (
 	wastedVotesBurst     = 1000
 )
 
-// arrival is a group that a peer has sent, and so needs no copy of.
+// arrival is a group that a peer has sent. The peer needs no copy of it, except as the echo of its own votes.
 type arrival struct {
 	from  *mesh.Peer
 	group *chain.VoteGroup
@@ -40,38 +43,56 @@ func (v *Votes) PublishVotes(group *chain.VoteGroup) {
 		return
 	}
 	isNeeded, unverified := state.NeedsVotes(group), group.Select(state.SelectUnverified(group))
-	if state.AddOwnVotes(group, votestore.DeliveryForwarded) && isNeeded {
+	if state.AddOwnVotes(group) && isNeeded {
 		recipients := slices.Concat(v.feeds.GetSubscribers(), v.drawFurtherRecipients(state, unverified))
 		v.sendVotes(KindOwn, []*chain.VoteGroup{unverified}, recipients...)
 	}
 	v.verifyVotes(state)
 }
 
-// drawFurtherRecipients returns the peers that get own votes although they are no subscribers. They save the flood a
-// hop or two, and no subscriber can keep a vote from them.
+// drawFurtherRecipients returns the peers that get own votes although they are no subscribers. It starts the
+// wait for the echo of a precommit.
 func (v *Votes) drawFurtherRecipients(state *heightState, group *chain.VoteGroup) []*mesh.Peer {
 	if group.Len() > maxBroadcastVotes {
 		return nil
 	}
-	subscribers := v.feeds.GetSubscribers()
-	others := slices.DeleteFunc(slices.Clone(v.mesh.GetPeers()), func(peer *mesh.Peer) bool {
-		return !peer.IsUsable() || slices.Contains(subscribers, peer)
-	})
-	if group.Step == chain.StepPrecommit && !group.Block.IsNil() {
-		return others
-	}
-	v.mesh.Random.Shuffle(len(others), func(first, second int) {
-		others[first], others[second] = others[second], others[first]
-	})
 	share := float64(state.Validators.SumPower(group.Signers)) / float64(state.Validators.TotalPower())
-	count := minRecipientCount + int(share*recipientsPerTotalPower) - len(subscribers)
-	return others[:min(len(others), max(count, 0))]
+	divisor, peerCount := min(1+v.mesh.Self.Slowdown, maxRecipientDivisor), len(v.mesh.GetPeers())
+	count := int((feed.MinRecipientCount + share*recipientsPerTotalPower) / divisor)
+	switch {
+	case group.Step != chain.StepPrecommit || group.Block.IsNil() || count >= peerCount:
+	case state == v.previous:
+		count = peerCount
+	default:
+		v.unechoed = mergeGroup(v.unechoed, state.SelectVerified(group))
+		v.echoTimer.FireWithin(v.mesh.Self.ScaleDuration(echoTimeout))
+	}
+	return v.feeds.DrawOthers(count)
+}
+
+// removeEchoes ends the wait for the own precommits among forwarded.
+func (v *Votes) removeEchoes(forwarded []*chain.VoteGroup) {
+	for index, own := range v.unechoed {
+		for _, group := range forwarded {
+			if group.Message == own.Message {
+				v.unechoed[index] = own.Select(v.unechoed[index].Signers.Without(group.Signers))
+			}
+		}
+	}
+}
+
+func (v *Votes) broadcastUnechoedVotes() {
+	v.sendVotes(KindOwn, v.unechoed, v.feeds.DrawOthers(len(v.mesh.GetPeers()))...)
+	v.unechoed = nil
 }
 
 func (t topic) HandleMessage(from *mesh.Peer, message []byte) error {
 	kind, groups, err := decodeVotes(message)
 	if err != nil {
 		return err
+	}
+	if kind == KindForwarded {
+		t.removeEchoes(groups)
 	}
 	for state := range t.iterateHeights {
 		if err := t.storeVotes(from, kind, state, selectHeight(groups, state.Height)); err != nil {
@@ -112,7 +133,7 @@ func (v *Votes) storeVotes(from *mesh.Peer, kind byte, state *heightState, group
 	if err := v.storeSuspectVotes(from, state, suspects); err != nil {
 		return err
 	}
-	state.AddPendingVotes(from.ID, groups, votestore.DeliveryForwarded)
+	state.AddPendingVotes(from.ID, groups)
 	if from.IsGuarded && kind == KindOwn && len(needed) > 0 {
 		v.broadcastGuardedVotes(state, needed)
 	}
@@ -132,7 +153,7 @@ func (v *Votes) storeSuspectVotes(from *mesh.Peer, state *heightState, suspects 
 	for _, group := range suspects {
 		wastedCount += group.Len() - state.SelectUnverified(group).Count()
 	}
-	state.AddVerifiedVotes(suspects, votestore.DeliveryForwarded)
+	state.AddVerifiedVotes(suspects)
 	for _, group := range suspects {
 		wastedCount += state.SelectUnverified(group).Count()
 	}
@@ -185,7 +206,7 @@ func (v *Votes) applyUpdates(state *heightState) {
 		v.unforwarded = mergeGroup(v.unforwarded, group)
 		v.scheduleFlush()
 	}
-	if len(updates.Bundles) > 0 && len(v.unforwarded) > 0 {
+	if updates.HasMetThreshold && len(v.unforwarded) > 0 {
 		v.flushTimer.Reset(0) // These votes meet the same threshold at the subscribers.
 	}
 }
@@ -202,7 +223,7 @@ func mergeGroup(groups []*chain.VoteGroup, group *chain.VoteGroup) []*chain.Vote
 	return groups
 }
 
-// flushVotes verifies the new votes, and sends each subscriber those that it has not sent itself.
+// flushVotes verifies the new votes, and sends each subscriber those that it has not forwarded itself.
 func (v *Votes) flushVotes() {
 	for state := range v.iterateHeights {
 		state.RequireSpreadingVotes()
@@ -225,7 +246,7 @@ func (v *Votes) listUnforwardedVotes(to *mesh.Peer) []*chain.VoteGroup {
 	groups := slices.Clone(v.unforwarded)
 	for _, arrival := range v.arrivals {
 		for offset, group := range groups {
-			if arrival.from == to && arrival.group.Message == group.Message {
+			if arrival.from == to && !arrival.isOwn && arrival.group.Message == group.Message {
 				groups[offset] = group.Select(group.Signers.Without(arrival.group.Signers))
 			}
 		}

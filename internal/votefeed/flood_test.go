@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/mesh/feed"
 	"github.com/haltsafe/haltsafe/internal/mesh/meshtest"
+	"github.com/haltsafe/haltsafe/internal/votefeed"
 )
 
 // repairDelay is the feeds'. Whatever arrives earlier was flooded.
@@ -21,6 +24,53 @@ func TestPrecommitsReachEveryNodeWithoutRepair(t *testing.T) {
 	}
 	c.waitForVotes(repairDelay, vote, 30, c.nodes...)
 	require.Equal(t, c.signVotes(vote), c.nodes[0].getCommit(1))
+}
+
+// countOwnVoteMessages increments sentCount for each later recipient of the node's own votes.
+func (n *testNode) countOwnVoteMessages(sentCount *int) {
+	n.Mesh.IsWithheld = func(id mesh.ProtocolID, header []byte) bool {
+		if id == mesh.ProtocolVotes && header[0] == votefeed.KindOwn {
+			*sentCount++
+		}
+		return false
+	}
+}
+
+func TestOwnPrecommitGoesToAllPeersOnlyIfNotEchoedOrLate(t *testing.T) {
+	for _, cause := range []string{"none", "withheld", "late"} {
+		c, vote := newCluster(t, 1, 30, 1001), newVote(1, 0, chain.StepPrecommit, testBlockID)
+		c.connectRandomly(20)
+		voter, sentCount := c.nodes[0], 0
+		for _, node := range c.nodes {
+			switch cause {
+			case "withheld":
+				node.withholdVotes()
+			case "late":
+				node.Call(func() { node.votes.SetState(c.getState(1), c.signVotes(vote, 1)) })
+			}
+		}
+		voter.countOwnVoteMessages(&sentCount)
+		voter.publishVotes(c.signVotes(vote, 0))
+		if cause != "late" {
+			c.Run(time.Second)
+		}
+		if cause == "none" {
+			require.Equal(t, feed.MinRecipientCount, sentCount)
+		} else {
+			require.GreaterOrEqual(t, sentCount, len(voter.Mesh.GetPeers()), cause)
+		}
+	}
+}
+
+func TestSlowdownHalvesRecipientsOfOwnVote(t *testing.T) {
+	c, vote := newCluster(t, 1, 30, 100), newVote(1, 0, chain.StepPrecommit, testBlockID)
+	c.connectRandomly(20)
+	voter, sentCount := c.nodes[0], 0
+	voter.Mesh.Self.Slowdown = 3
+	voter.countOwnVoteMessages(&sentCount)
+	voter.publishVotes(c.signVotes(vote, 0))
+	c.waitForVotes(repairDelay, vote, 1, c.nodes[1:]...)
+	require.Equal(t, (feed.MinRecipientCount+10)/2, sentCount, "1% of the power adds 10 recipients")
 }
 
 func TestPrevotesStopAtQuorum(t *testing.T) {

@@ -47,6 +47,9 @@ type Votes struct {
 	unforwarded []*chain.VoteGroup
 	flushedAt   time.Duration
 	flushTimer  *mesh.Timer
+	// unechoed holds the own precommits that go to all peers when echoTimer fires.
+	unechoed  []*chain.VoteGroup
+	echoTimer *mesh.Timer
 }
 
 type heightState struct {
@@ -67,7 +70,7 @@ type peerState struct {
 // New registers the protocol with feeds.
 func New(m *mesh.Mesh, feeds *feed.Feeds, listener Listener) *Votes {
 	v := &Votes{mesh: m, feeds: feeds, listener: listener}
-	v.flushTimer = m.NewTimer(v.flushVotes)
+	v.flushTimer, v.echoTimer = m.NewTimer(v.flushVotes), m.NewTimer(v.broadcastUnechoedVotes)
 	feeds.Register(mesh.ProtocolVotes, topic{v})
 	return v
 }
@@ -93,8 +96,7 @@ func (v *Votes) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	// Consensus has not seen what arrived before this height began, and after a catch-up not the last commit's rest.
 	for _, height := range []*heightState{v.previous, v.current} {
 		if height != nil {
-			_, groups := height.ListMessages()
-			v.deliverVotes(height, groups)
+			v.deliverVotes(height, height.ListVotes())
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 )
 
-// A message is its kind (1 byte) and a chainpb.Certificate. The other kinds are reserved, as for vote extensions.
+// A message is its kind (1 byte) and a chainpb.Certificate.
 const (
 	// KindOwn holds the votes of the sender's keys.
 	KindOwn byte = iota

@@ -56,6 +56,8 @@ type deployment struct {
 	t *testing.T
 	// isStock selects unmodified CometBFT nodes, and isRecording replicas that record their signatures.
 	isStock, isRecording bool
+	// releasedRecorder, if set, is the test binary of an earlier release, which then runs the recording replicas.
+	releasedRecorder string
 	// processes are indexed by a node's name, or by CLUSTER/REPLICA.
 	processes map[string]*process
 	hostCount int
@@ -119,7 +121,7 @@ func (d *deployment) start(names ...string) {
 		if d.isRecording {
 			testBinary, err := os.Executable()
 			require.NoError(d.t, err)
-			replicaCommand = testBinary + " " + recordingReplicaArgument + " "
+			replicaCommand = cmp.Or(d.releasedRecorder, testBinary) + " " + recordingReplicaArgument + " "
 		}
 		if process.kill == nil {
 			process.kill = d.Start(strings.ReplaceAll(name, "/", "-"), cmp.Or(process.commandLine, replicaCommand+process.home))

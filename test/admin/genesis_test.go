@@ -66,10 +66,11 @@ func TestReplicasRefuseWrongPinUntilItIsCorrected(t *testing.T) {
 	d.stop("main/a", "main/b", "main/w")
 	// Release 0.3.0 left the check to stopped replicas.
 	d.Run(writeDraft + "; $RELEASED signer pin --home $ADMIN --genesis draft.json")
+	d.installUpgrade()
 	d.start("main/a", "main/b", "main/w")
 	d.waitForStatus(`(?s)NOT SIGNING.*fenced on a, b, w.*is\s+refused.*signer pin`)
 	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis draft.json --stop-signing", "has been used for")
-	d.pinGenesis("main")
+	d.confirmPin("main")
 	d.waitForPrecommit()
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/server"
 )
 
@@ -117,13 +118,15 @@ func (d *deployment) findLostVotes(height int64) {
 	}
 }
 
-// requireNoDoubleSignature compares all released signatures but lostVotes. ed25519 is deterministic.
+// requireNoDoubleSignature compares all released signatures but lostVotes. ed25519 is deterministic, except that each
+// epoch has its own signature for the one message of a nonce claim.
 func (d *deployment) requireNoDoubleSignature() {
 	signed := map[string][]chain.SignedMessage{}
 	for _, signature := range d.readSignatures("*") {
 		slot, vote := fmt.Sprint(signature.PublicKey, signature.Message.Position), signature.Message
 		for _, earlier := range signed[slot] {
-			if earlier.Signature != vote.Signature {
+			isSameClaim := earlier.Message == vote.Message && lease.IsNonceClaimTimestamp(vote.Block.Time)
+			if earlier.Signature != vote.Signature && !isSameClaim {
 				require.True(d.t, d.lostVotes[earlier.Signature] || d.lostVotes[vote.Signature],
 					"double signature: %v and %v", earlier, vote)
 				d.logf("slot %v was signed again after the logs and every node had lost its vote", vote.Position)

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/haltsafe/haltsafe/internal/node"
 )
 
 // The chain needs the key, so each new block shows that the key has signed.
@@ -47,10 +45,7 @@ func TestRunbookDrainsEachSite(t *testing.T) {
 	}
 }
 
-func TestNodeThatNeedsRestartForItsKeyCannotTakeOver(t *testing.T) {
-	if node.IsMeshDefault {
-		t.Skip("on the mesh, a running node votes with a new key")
-	}
+func TestNodeTakesOverWithKeyThatItGotWhileRunning(t *testing.T) {
 	d := newDeployment(t)
 	d.startCluster("main", replicaNames...)
 	d.configureChain(blockingPower)
@@ -58,9 +53,10 @@ func TestNodeThatNeedsRestartForItsKeyCannotTakeOver(t *testing.T) {
 	d.start("outsider", "primary", "standby")
 	d.waitForPrecommit()
 	d.waitForOutput("curl -s "+d.getURL("standby")+"/status | jq .result.sync_info.catching_up", "false")
-	// In a halt, the standby's height stays current.
-	d.stop("outsider")
+	const checkStop = "haltsafe signer check-stop --home $ADMIN --node primary"
+	d.requireFailure(checkStop+" --wait 2s", "may cost blocks")
 	d.Run("mv credentials nodes/standby/config/signers")
-	d.waitForOutput("cat logs/*-standby", "restart the node")
-	d.requireFailure("haltsafe signer check-stop --home $ADMIN --node primary --wait 2s", "may cost blocks")
+	d.waitForOutput(checkStop, "Yes: 1 keys keep signing")
+	d.stop("primary")
+	d.waitForPrecommit()
 }

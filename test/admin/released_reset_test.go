@@ -21,33 +21,44 @@ var buildRelease = sync.OnceValues(func() (string, error) {
 	directory := filepath.Join(filepath.Dir(executable), "a30c9c97")
 	output, err := exec.Command("bash", "-euo", "pipefail", "-c", `mkdir -p "$0"
 		git -C ../.. archive a30c9c97 | tar -x -C "$0"
-		go build -C "$0" -trimpath -o haltsafe ./cmd/haltsafe`, directory).CombinedOutput()
+		go build -C "$0" -trimpath -o haltsafe ./cmd/haltsafe
+		go test -C "$0" -trimpath -vet=off -tags integration -c -o recorder ./test/admin`, directory).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build release 0.3.0: %w: %s", err, output)
 	}
 	return filepath.Join(directory, "haltsafe"), nil
 })
 
-// launchReleasedChain runs a chain that the command line of release 0.3.0, which is $RELEASED, has configured.
+// launchReleasedChain runs a chain on release 0.3.0, whose command line stays available as $RELEASED.
 func launchReleasedChain(t *testing.T, power int, replicas ...string) *deployment {
 	d := newDeployment(t)
 	path, err := buildRelease()
 	require.NoError(t, err)
 	d.Export("RELEASED", path)
-	d.isRecording = true
-	d.startCluster("main", replicas...)
 	d.Export("PATH", filepath.Dir(path)+":"+os.Getenv("PATH"))
+	d.isRecording, d.releasedRecorder = true, filepath.Join(filepath.Dir(path), "recorder")
+	d.startCluster("main", replicas...)
 	d.configureChain(power)
-	d.Export("PATH", filepath.Dir(executable)+":"+os.Getenv("PATH"))
 	d.start("outsider", "primary")
 	d.waitForPrecommit()
 	return d
 }
 
+// installUpgrade applies to commands, and to the processes that start afterwards.
+func (d *deployment) installUpgrade() {
+	d.Export("PATH", filepath.Dir(executable)+":"+os.Getenv("PATH"))
+	d.releasedRecorder = ""
+}
+
 // stopChainForReset replaces the genesis of a chain at which the key has signed height 40.
 func stopChainForReset(t *testing.T) *deployment {
 	d := launchReleasedChain(t, minorPower, "a")
-	d.startCluster("next", "a")
+	d.resetChain()
+	return d
+}
+
+// resetChain also installs the upgrade. The running replicas keep release 0.3.0.
+func (d *deployment) resetChain() {
 	d.waitForHeight(40)
 	d.replaceGenesis()
 	// The outsider's key must start the chain again, so it forgets its record.
@@ -55,8 +66,15 @@ func stopChainForReset(t *testing.T) *deployment {
 	d.Run("rm -r outside/a/data *.outside")
 	d.start("outside/a")
 	d.Run("$RELEASED signer pin --genesis genesis.json --stop-signing --home outside/admin --former-height 0")
+	d.installUpgrade()
+	d.startCluster("next", "a")
+	d.confirmPin("outside")
 	d.waitForOutput("haltsafe signer confirm-launch --home outside/admin --genesis genesis.json", "can start")
-	return d
+}
+
+// confirmPin repeats the command until the replicas have started, and have followed the pin.
+func (d *deployment) confirmPin(cluster string) {
+	d.waitForOutput("haltsafe signer pin --genesis genesis.json --latest-homes --home "+cluster+"/admin", "verify")
 }
 
 func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
@@ -64,7 +82,6 @@ func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
 	for name, moveKey := range map[string]func(*deployment){
 		"migrate": func(d *deployment) { d.Run(migrateToNext) },
 		"recover": func(d *deployment) {
-			d.pinGenesis("main")
 			d.stop("main/a")
 			d.Run(recoverFromAdmin + "$NEW_ADMIN")
 		},
@@ -77,8 +94,11 @@ func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := stopChainForReset(t)
 			d.Run(pinWithRelease + "genesis.json")
-			d.start("outsider", "primary")
+			d.confirmPin("main")
+			d.stop("main/a")
+			d.start("main/a", "outsider", "primary")
 			d.waitForHeight(5)
+			d.waitForStatus(`(?s)^0 of 1 keys signing.*not\s+signing\s+below\s+height`)
 			moveKey(d)
 			d.waitForPrecommit()
 			d.requireNoDoubleSignature()
@@ -106,10 +126,11 @@ func TestHomeWithResetKeepsStatedHeight(t *testing.T) {
 	d.pinOnReleasedReplica("genesis.json")
 	d.Run("$RELEASED signer backup --home main/a --output a.backup")
 	d.pinOnReleasedReplica("genesis.json --former-height 5000")
-	d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare", "release 0.3.0 changed the genesis")
-	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis genesis.json", "start the replicas")
+	d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare", "may have changed the genesis")
+	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis genesis.json --latest-homes", "start the replicas")
 	requireClosedHeights := func() {
 		d.start("main/a", "outsider", "primary")
+		d.confirmPin("main")
 		d.waitForOutput("haltsafe key export validator --home $ADMIN --format haltsafe --state-file state.json && "+
 			"jq '[.. | .height? | values | tonumber] | max' state.json", "^5002$")
 		d.waitForStatus(`not\s+signing\s+below\s+height\s+5002`)
@@ -127,7 +148,6 @@ func TestHomeWithResetKeepsStatedHeight(t *testing.T) {
 	d.Run(restore + " --registry $ADMIN/config/registry.json")
 	requireClosedHeights()
 
-	d.pinGenesis("main")
 	d.Run("haltsafe signer backup --home main/a --output new.backup; haltsafe signer restore new.backup --home restored")
 	requireClosedHeights()
 }
@@ -138,8 +158,46 @@ func TestHomeWithUndoneResetSignsOnItsChain(t *testing.T) {
 	d.stop("outsider", "primary")
 	d.Run(writeDraft)
 	d.pinOnReleasedReplica("draft.json --former-height 5000", "genesis.json")
+	d.installUpgrade()
 	d.start("main/a", "outsider", "primary")
+	// The node's requests in the meantime must not cost the halted chain a vote.
+	d.waitForStatus(`(?s)NOT SIGNING.*--latest-homes`)
+	d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq '.keys[0].phase'", "below-mark|refused")
+	d.confirmPin("main")
 	d.waitForPrecommit()
 	d.requirePermanentPin("main", "shows a block")
 	d.requireNoDoubleSignature()
+}
+
+func TestSnapshotFromBeforeUndoSignsNoHeightAgain(t *testing.T) {
+	d := launchReleasedChain(t, minorPower, "a")
+	d.Run(writeDraft)
+	d.pinOnReleasedReplica("draft.json")
+	d.Run("mkdir snapshot; cp -a main/a $ADMIN snapshot")
+	d.pinOnReleasedReplica("genesis.json")
+	d.start("main/a")
+	d.waitForPrecommit()
+	undoHeight := d.getLastSignedHeight("main")
+	d.waitForPrecommit()
+
+	d.resetChain()
+	d.stop("main/a")
+	d.Run("rm -r main/a $ADMIN; mv snapshot/* main")
+	d.start("main/a", "outsider", "primary")
+	d.waitForHeight(undoHeight + 5)
+	d.requireNoDoubleSignature()
+	d.waitForStatus(`(?s)NOT SIGNING.*until\s+its\s+pin\s+is\s+confirmed`)
+	for _, command := range []string{
+		"haltsafe signer pin --home $ADMIN --genesis genesis.json", migrateToNext + " validator",
+		"haltsafe key export validator --home $ADMIN --format haltsafe --state-file state.json",
+	} {
+		d.requireFailure(command, "--latest-homes")
+	}
+}
+
+func (d *deployment) getLastSignedHeight(cluster string) (height int64) {
+	for _, signature := range d.readSignatures(cluster) {
+		height = max(height, signature.Message.Height)
+	}
+	return height
 }

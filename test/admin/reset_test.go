@@ -119,6 +119,7 @@ func TestKeyThatNamesItsGenesisRefusesAnother(t *testing.T) {
 	d.requireFailure("haltsafe signer recover --home restored --to spare/admin --prepare", "may have signed for")
 	d.requireFailure(importKey+"spare/admin", "metadata.genesis_hash")
 
+	d.requireFailure(importKey+"$NEW_ADMIN --stock", "of a Haltsafe chain")
 	d.Run(importKey + "$NEW_ADMIN")
 	d.requirePermanentPin("next", "shows a block")
 	d.pinGenesis("next")
@@ -131,4 +132,29 @@ func TestRemovalNeedsBackupThatNamesGenesis(t *testing.T) {
 	d.Run("haltsafe signer backup --home $ADMIN --output admin.backup")
 	d.configureChainWithKey(publicKey, minorPower)
 	d.requireFailure("haltsafe key remove validator --home $ADMIN --yes --backup admin.backup", "before the pin")
+}
+
+// Only the entry of the new chain moves, twice. The pin of the former chain must follow the private key.
+func TestFormerGenesisFollowsRelaunchedKey(t *testing.T) {
+	d := newDeployment(t)
+	for _, cluster := range []string{"main", "next", "third", "spare"} {
+		d.startCluster(cluster, "a")
+	}
+	d.configureChain(minorPower)
+	d.Run(writeDraft + `
+		haltsafe signer pin --home spare/admin --genesis draft.json
+		haltsafe key reuse relaunched=validator --home $ADMIN --chain-id admin-2
+		haltsafe key remove validator --home $ADMIN --yes`)
+	d.stop("main/a")
+	d.requireFailure("haltsafe signer recover --home $ADMIN --to spare/admin --prepare", "may have signed for")
+	d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --prepare")
+	d.stop("next/a")
+	d.Run("haltsafe signer recover --home $NEW_ADMIN --to third/admin --prepare")
+
+	const reuseKey = "haltsafe key reuse validator=relaunched --home third/admin --chain-id " + chainID
+	d.requirePermanentPin("third", "the pin is permanent")
+	d.requireFailure(reuseKey+" --stock", "whose genesis --stock would ignore")
+	d.Run(reuseKey)
+	d.requirePermanentPin("third", "the pin is permanent")
+	d.pinGenesis("third")
 }

@@ -49,3 +49,14 @@ func startProxy(t *testing.T, address, targetAddress string) (stop func()) {
 	t.Cleanup(stop)
 	return stop
 }
+
+// A node that has just started reports no halt, so the replicas stop asking for the statement for its quiet period.
+func TestConfirmMovedWaitsForHaltReportOfRestartedNode(t *testing.T) {
+	d := newDeployment(t)
+	confirmCommand := prepareConfirmMoved(d)
+	d.stop("standby")
+	d.start("standby")
+	d.waitForOutput(`grep -c "connected to signer replica" "$(ls logs/*-standby | tail -1)"`, "^[3-9]$")
+	require.Contains(t, d.Run(confirmCommand), "covers the 1 keys")
+	d.waitForPrecommit()
+}

@@ -11,6 +11,7 @@ import (
 
 	abciserver "github.com/cometbft/cometbft/abci/server"
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/service"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -39,6 +40,13 @@ func (a *heightApplication) Commit(context.Context, *abci.RequestCommit) (*abci.
 
 // startWithApplications starts one validator for each external application.
 func startWithApplications(t *testing.T, applications ...abci.Application) *localnet.Network {
+	network, _ := startWithServers(t, func(*chain.Genesis) {}, applications...)
+	return network
+}
+
+func startWithServers(
+	t *testing.T, editGenesis func(*chain.Genesis), applications ...abci.Application,
+) (_ *localnet.Network, servers []service.Service) {
 	socketDirectory, err := os.MkdirTemp("", "abci") //nolint:usetesting // A socket's path has at most 107 bytes.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(socketDirectory)) })
@@ -46,12 +54,16 @@ func startWithApplications(t *testing.T, applications ...abci.Application) *loca
 	for index := range applications {
 		server := abciserver.NewSocketServer(getAddress(index+1), applications[index])
 		require.NoError(t, server.Start())
-		t.Cleanup(func() { require.NoError(t, server.Stop()) })
+		t.Cleanup(func() { _ = server.Stop() }) // The test may have stopped it.
+		servers = append(servers, server)
 	}
 	return testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(len(applications), 0), Edits: homes.Edits{
-		EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs, genesis.AppState = 200, nil },
-		EditNode:    func(process *layout.Process, config *node.Config) { config.ProxyApp = getAddress(process.Validator) },
-	}})
+		EditGenesis: func(genesis *chain.Genesis) {
+			genesis.Params.BlockIntervalMs, genesis.AppState = 200, nil
+			editGenesis(genesis)
+		},
+		EditNode: func(process *layout.Process, config *node.Config) { config.ProxyApp = getAddress(process.Validator) },
+	}}), servers
 }
 
 // Every block needs all three validators. The only peer of the last one has a third of the power, which proves nothing.

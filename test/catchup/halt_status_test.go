@@ -50,7 +50,7 @@ func TestNodeThatDecidesLastBlockLateReportsItsAge(t *testing.T) {
 	require.True(t, actual.Height > halt.Height || actual.Slow || actual.Halted, "%+v", actual)
 }
 
-// With this interval, as in an overload, gossip counts a validator as reachable after its statements have expired.
+// With this interval, as in an overload, a node counts a validator as reachable after its statements have expired.
 func TestValidatorThatDiesInHaltIsMissing(t *testing.T) {
 	t.Parallel()
 	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(3, 0), Edits: homes.Edits{

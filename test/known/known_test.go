@@ -49,9 +49,6 @@ var expectedFailures = map[string]expectedFailure{
 	"isolated_empty_nodes.py":          {symptom: `error: .* ABCI allows no snapshot after InitChain`, isRace: true},
 	"replay_before_snapshot.py":        {symptom: `the node waits: .*OfferSnapshot returned REJECT`},
 	"order_after_failover.py":          {symptom: `the last transaction executed before \d+ earlier`, isRace: true},
-	"write_after_refused_burst.py":     {symptom: `\d+ of \d+ accepted valid writes are uncommitted`, isRace: true},
-	"omitted_burst.py":                 {symptom: `\d+ blocks were empty despite an accepted write`, isRace: true},
-	"omitted_backlog.py":               {symptom: `\d+ of 20 valid transactions were refused`, isRace: true},
 	"hung_proposers.py":                {symptom: `a block took \d+ s`, isRace: true},
 	"stock_split_slot.py":              {symptom: `no progress within 45 s .* two connected replicas`, isRace: true},
 	"stock_silent_replica.py":          {symptom: `no progress within 45 s .* all replicas running`, isRace: true},
@@ -62,6 +59,7 @@ var expectedFailures = map[string]expectedFailure{
 	"stock_partial_lock.py":            {symptom: `no block within 30 s of the refused prevote`, isRace: true},
 	"stock_restart_in_lock.py":         {symptom: `no block within 30 s .* after a restart of the node`, isRace: true},
 	"stock_unused_key_upgrade.py":      {symptom: `the upgrade retired the key`},
+	"stock_reset_without_root.py":      {symptom: `[1-9]\d* slots were signed twice`, isRace: true},
 	"stock_old_cluster.py":             {symptom: `recovered at height \d+; the old cluster has signed`, isRace: true},
 
 	"stock_recovery_from_older_backup.py": {symptom: `the old cluster has the record of the recovery: False`},
@@ -69,8 +67,10 @@ var expectedFailures = map[string]expectedFailure{
 
 // regressionScripts share the harness of the expected failures, but must pass.
 var regressionScripts = []string{
+	"ready_after_node_restart.py",
 	"stock_vote_lost.py", "migrate_after_rotation.py", "recover_after_relaunch.py",
 	"order_after_crash.py", "order_after_shared_transaction.py", "pending_lost_in_joint_crash.py",
+	"write_after_refused_burst.py", "omitted_burst.py", "omitted_backlog.py",
 }
 
 func runScript(t *testing.T, script, binDirectory string) ([]byte, error) {
@@ -89,7 +89,7 @@ func TestKnownIssuesShow(t *testing.T) {
 		require.FileExists(t, cometBFT, "run test/stock/install.sh")
 		require.NoError(t, os.Symlink(cometBFT, filepath.Join(binDirectory, name)))
 	}
-	for _, release := range []string{"229d78f", "2c8fdea"} {
+	for _, release := range []string{"229d78f", "2c8fdea", "a30c9c97"} {
 		output, err := exec.Command("bash", "-euo", "pipefail", "-c",
 			`git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -trimpath -o "$2/$0" ./cmd/haltsafe`,
 			release, t.TempDir(), binDirectory).CombinedOutput()

@@ -1,4 +1,4 @@
-"""With an external application, a client sends more than the proposer's uplink limit for a block, and PrepareProposal omits all of it.
+"""With an external application, a client sends a burst, and PrepareProposal omits all of it.
 Another node then accepts a write. CONTROL=1 sends no burst."""
 from harness.external import *
 

@@ -1,4 +1,4 @@
-"""A node with an external application crashes with a backlog, and its client continues at a node other than the holder.
+"""A node with an external application crashes with a backlog, and its client continues at another node.
 CONTROL=1 sends the backlog there first."""
 from harness.external import *
 

@@ -1,4 +1,4 @@
-"""A node and the holder of its backup are killed together. CONTROL=1 stops both in order."""
+"""A node and its peer are killed together. CONTROL=1 stops both in order."""
 from harness.native import *
 
 

@@ -8,7 +8,8 @@ BINARY, REPLICA_NAMES = os.environ.get("SIGNER_BINARY", "haltsafe"), os.environ.
 
 
 def check_split():
-    cluster = Cluster(replica_names=REPLICA_NAMES, binary=BINARY)
+    # Later releases add no CometBFT key to three key holders.
+    cluster = Cluster(replica_names=REPLICA_NAMES, binary="a30c9c97")
     other, primary, standby = Node("other"), Node("primary", True), Node("standby", True)
     public_key = cluster.generate_key()
     write_genesis([other, primary, standby], {other.file_key: 60, public_key: 40})
@@ -17,6 +18,12 @@ def check_split():
     other.start(uses_signer=False)
     primary.start(other)
     other.wait_for_blocks(2)
+    cluster.binary = BINARY
+    for name in REPLICA_NAMES:
+        cluster.kill_replicas(name)
+        cluster.start_replicas(name)
+        require_within(lambda: not cluster.get_status()["keys"][0].get("fences"), 60, f"the upgrade of {name}")
+        other.wait_for_blocks(2)
     standby.proxy.on_request = lambda _: time.sleep(0.05)
     standby.start(other)
     require_within(lambda: len(standby.proxy.votes) > 4, 60, "votes of the standby")

@@ -1,5 +1,5 @@
-"""With an external application on a busy chain, a node accepts a burst that the validators' CheckTx refuses, and that exceeds its extended
-resend. It then accepts valid writes. CONTROL=1 omits the burst."""
+"""With an external application on a busy chain, a node accepts a burst that the validators' CheckTx refuses.
+It then accepts valid writes. CONTROL=1 omits the burst."""
 from harness.external import *
 
 CHECK_TX, TRANSACTION_BYTES, BURST_COUNT = 8, 50_000, 20
@@ -20,15 +20,14 @@ def check_delay():
     require_within(lambda: submit_texts(origin, f"first {time.time_ns()}") == [0], 120, "the first acceptance")
     if not IS_CONTROL:
         submit_texts(origin, *(f"low fee {index}".ljust(TRANSACTION_BYTES) for index in range(BURST_COUNT)))
-    accepted, burst_height, deadline = set(), application.height, time.monotonic() + 120
+    accepted, burst_height = set(), application.height
     for block_count in range(1, 62, 2):
-        if not wait_until(lambda: application.height >= burst_height + block_count, deadline - time.monotonic(), 0.02):
-            return True, f"no stall was observed, since the chain made fewer than {block_count} blocks"
+        require_within(lambda: application.height >= burst_height + block_count, 120, f"block {block_count} after the burst", 0.02)
         if 5 <= block_count < 30 and submit_texts(origin, f"write {block_count}") == [0]:
             accepted.add(f"write {block_count}".encode())
         submit_texts(network.nodes["validator0"], f"load {block_count}".ljust(TRANSACTION_BYTES))
     pending_count = len(accepted - set(application.transactions))
-    return pending_count == 0, f"{pending_count} of {len(accepted)} accepted valid writes are uncommitted after 30 blocks"
+    return bool(accepted) and pending_count == 0, f"{pending_count} of {len(accepted)} accepted valid writes are uncommitted after 30 blocks"
 
 
 run_check(check_delay)

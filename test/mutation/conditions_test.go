@@ -20,8 +20,10 @@ import (
 )
 
 var (
-	mutatedPackages = []string{"signer/safety", "signer/proof"}
-	testedPackages  = []string{"signer/safety", "signer/proof", "signer/replication"}
+	mutatedPackages = []string{"signer/safety", "signer/proof", "signer/safety/lease"}
+	testedPackages  = []string{"signer/safety", "signer/proof", "signer/safety/lease", "signer/replication"}
+	// unmutatedFiles decide no signature: they choose between nodes, time an agreement on a tag, or describe the lease.
+	unmutatedFiles = []string{"lease/arbiter.go", "lease/epoch.go", "lease/status.go"}
 )
 
 // unitTest is one test function of an instrumented binary.
@@ -34,6 +36,9 @@ type unitTest struct {
 
 func (u *unitTest) newCommand(t *testing.T, variable string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), u.binary, "-test.timeout=1m", "-test.run=^"+u.name+"$")
+	if filepath.Base(u.directory) == "lease" {
+		command.Args = append(command.Args, "-test.short")
+	}
 	command.Dir = u.directory
 	command.Env = append(
 		os.Environ(),

@@ -60,7 +60,8 @@ func instrumentPackages(t *testing.T, root string, packages []string) (files map
 		paths, err := filepath.Glob(filepath.Join(root, packagePath, "*.go"))
 		require.NoError(t, err)
 		for _, path := range paths {
-			if !strings.HasSuffix(path, "_test.go") {
+			isUnmutated := slices.Contains(unmutatedFiles, filepath.Base(packagePath)+"/"+filepath.Base(path))
+			if !strings.HasSuffix(path, "_test.go") && !isUnmutated {
 				files[path], names = instrumentFile(t, path, names)
 			}
 		}

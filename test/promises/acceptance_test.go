@@ -13,10 +13,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
-// memoBytes makes blocks large enough that late proposers send their transactions ahead.
+// memoBytes makes blocks large.
 const memoBytes = 8000
 
-// One node fails at a time, because the mempool promises nothing if a node and its holder fail together.
+// One node fails at a time, because the mempool promises nothing if a disk is lost while all other nodes crash.
 func TestAcceptedTransfersCommitWithoutResend(t *testing.T) {
 	t.Parallel()
 	run := startRun(t)

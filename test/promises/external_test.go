@@ -4,7 +4,6 @@ package promises_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 
 	abciserver "github.com/cometbft/cometbft/abci/server"
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/service"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/node"
@@ -144,15 +144,23 @@ func startRunWithApplications(t *testing.T, applications [4]abci.Application, re
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	getAddress := func(validator int) string { return fmt.Sprintf("unix://%s/%d", directory, validator) }
+	var servers []service.Service
 	for index := range applications {
-		server := abciserver.NewSocketServer(getAddress(index+1), applications[index])
-		require.NoError(t, server.Start())
-		t.Cleanup(func() { _ = server.Stop() })
+		servers = append(servers, startApplicationServer(t, getAddress(index+1), applications[index]))
 	}
-	return startIdleRun(t, len(applications), 100, func(process *layout.Process, config *node.Config) {
+	run := startIdleRun(t, len(applications), 100, func(process *layout.Process, config *node.Config) {
 		config.ProxyApp = getAddress(process.Validator)
 		config.Storage.RetainBlocks = retainBlocks[process.Validator-1]
 	})
+	run.applicationServers = servers
+	return run
+}
+
+func startApplicationServer(t *testing.T, address string, application abci.Application) service.Service {
+	server := abciserver.NewSocketServer(address, application)
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Stop() })
+	return server
 }
 
 func TestExternalApplicationExecutesRepeatedBytesOnce(t *testing.T) {
@@ -177,7 +185,7 @@ func TestExternalApplicationCommitsBacklogOfCrashedNodeInOrder(t *testing.T) {
 	run.requireCommitted(run.nodes[1], backlog...)
 }
 
-func TestRefusedBackupOfExternalApplicationCommitsLater(t *testing.T) {
+func TestRefusedTransactionOfCrashedOriginCommitsLater(t *testing.T) {
 	t.Parallel()
 	run, application := startExternalRun(t)
 	application.isRefusing.Store(true)
@@ -207,7 +215,7 @@ func TestBacklogWithoutNoncesCommitsInOrder(t *testing.T) {
 	t.Parallel()
 	run, _ := startExternalRun(t)
 	var writes [][]byte
-	// The later ones arrive once the holder has stopped forwarding the first 150.
+	// The later ones arrive while the first 150 are pending.
 	for _, count := range []int{150, 5, 5, 5} {
 		for range count {
 			writes = append(writes, fmt.Append(nil, "write", len(writes)))
@@ -222,13 +230,13 @@ func TestBacklogWithoutNoncesCommitsInOrder(t *testing.T) {
 	require.IsNonDecreasing(t, heights)
 }
 
-// failingApplication proposes nothing until hasRestarted is set, and fails in FinalizeBlock while mustFail is.
-type failingApplication struct {
+// withholdingApplication proposes nothing until hasRestarted is set.
+type withholdingApplication struct {
 	sequenceApplication
-	mustFail, hasRestarted *atomic.Bool
+	hasRestarted *atomic.Bool
 }
 
-func (a *failingApplication) PrepareProposal(
+func (a *withholdingApplication) PrepareProposal(
 	ctx context.Context, request *abci.RequestPrepareProposal,
 ) (*abci.ResponsePrepareProposal, error) {
 	if !a.hasRestarted.Load() {
@@ -237,21 +245,12 @@ func (a *failingApplication) PrepareProposal(
 	return a.sequenceApplication.PrepareProposal(ctx, request)
 }
 
-func (a *failingApplication) FinalizeBlock(
-	ctx context.Context, request *abci.RequestFinalizeBlock,
-) (*abci.ResponseFinalizeBlock, error) {
-	if a.mustFail.Load() {
-		return nil, errors.New("mustFail is set")
-	}
-	return a.sequenceApplication.FinalizeBlock(ctx, request)
-}
-
 func TestNodeThatLosesItsApplicationSavesItsTransactions(t *testing.T) {
 	t.Parallel()
 	var hasRestarted atomic.Bool
 	var applications [4]abci.Application
 	for index := range applications {
-		applications[index] = &failingApplication{mustFail: new(atomic.Bool), hasRestarted: &hasRestarted}
+		applications[index] = &withholdingApplication{hasRestarted: &hasRestarted}
 	}
 	run := startRunWithApplications(t, applications, [4]int64{})
 	origins, err := run.network.SelectMembers([]string{"node:1"})
@@ -259,11 +258,12 @@ func TestNodeThatLosesItsApplicationSavesItsTransactions(t *testing.T) {
 	origin, pending := origins[0].Supervised, []byte("pending")
 	run.submitUntilAccepted(run.nodes[0], pending)
 	origin.SuspendRestarts()
-	mustFail := applications[0].(*failingApplication).mustFail
-	mustFail.Store(true)
+	require.NoError(t, run.applicationServers[0].Stop())
 	shell.WaitUntil(t, "the origin exits", func() bool { return origin.GetStatus().State == supervisor.StateStopped })
 	restartPeers := run.killPeersAndRemoveTheirPools()
-	mustFail.Store(false)
+	config, err := node.LoadConfig(origins[0].Home)
+	require.NoError(t, err)
+	startApplicationServer(t, config.ProxyApp, applications[0])
 	hasRestarted.Store(true)
 	restartPeers()
 	require.NoError(t, origin.ResumeRestarts())

@@ -3,7 +3,6 @@
 package promises_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -75,6 +74,17 @@ func (run *run) requireCommitted(observer endpoint, transactions ...[]byte) (hei
 	return height
 }
 
+func (run *run) countPending(observer endpoint) (count int) {
+	shell.WaitUntil(run.t, observer.name+" reports its pool", func() bool {
+		pending, err := observer.comet.NumUnconfirmedTxs(run.t.Context())
+		if err == nil {
+			count = pending.Total
+		}
+		return err == nil
+	})
+	return count
+}
+
 func (run *run) waitForBlocks(observer endpoint, count int64) {
 	var targetHeight int64
 	shell.WaitUntil(run.t, observer.name+" commits blocks", func() bool {
@@ -97,7 +107,7 @@ func TestFullPoolsSurviveACrashInAHalt(t *testing.T) {
 		status, err := run.nodes[0].status.GetStatus(t.Context())
 		return err == nil && status.Liveness.Halted
 	})
-	// This one is evicted for its gap. Its backup remains, and claims the whole balance of its sender.
+	// This one is evicted for its gap. Its copies at other nodes remain, and claim the whole balance of its sender.
 	sweep := client.NewTransfer(run.idleAccounts[0].Address(), initialBalance-transferFee)
 	sweep.Nonce, sweep.Fee = 5, transferFee
 	evicted, err := run.idleAccounts[2*poolSize].Sign(run.network.Manifest.ChainID, sweep)
@@ -197,8 +207,8 @@ func TestBackfillGivesNoFalseFailure(t *testing.T) {
 	}
 }
 
-// No node is current without a signer, so the holder postpones its takeover. The crashes are one at a time.
-func TestPostponedTakeoverSurvivesTheHoldersCrash(t *testing.T) {
+// No node is current without a signer, so nobody can propose the transfer or submit it again.
+func TestOriginsDiskOutlastsTheCrashOfEveryHolder(t *testing.T) {
 	t.Parallel()
 	run := startIdleRun(t, 2, 200, nil)
 	waiting := run.signTransfer(0, 1)
@@ -214,17 +224,9 @@ func TestPostponedTakeoverSurvivesTheHoldersCrash(t *testing.T) {
 		return err == nil && status.Liveness.MayBeIsolated
 	})
 	restartOrigin := run.applyFault(scenario.Kill, "node:1")
-	holder, err := run.network.SelectMembers([]string{"node:2"})
-	require.NoError(t, err)
-	// On the mesh no node takes over, and the origin's disk must suffice.
-	shell.WaitUntil(t, "the holder saves the last copy", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(holder[0].Home, "data", "stream", "*"))
-		return node.IsMeshDefault || slices.ContainsFunc(paths, func(path string) bool {
-			saved, _ := os.ReadFile(path)
-			return bytes.Contains(saved, waiting)
-		})
-	})
+	require.Equal(t, 1, run.countPending(run.nodes[1]))
 	run.applyFault(scenario.Kill, "node:2")()
+	require.Zero(t, run.countPending(run.nodes[1]), "the origin's disk must have the last copy")
 	restartOrigin()
 	for _, signer := range signers {
 		signer.Supervised.Resume()

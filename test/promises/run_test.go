@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/libs/service"
 	cmthttp "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,8 @@ type run struct {
 	nodes   []endpoint
 	// idleAccounts are funded, and no recorder sends from them.
 	idleAccounts []*client.Key
+	// applicationServers is set in a run with external applications.
+	applicationServers []service.Service
 	// stopWriters and stopReaders end the recorders.
 	stopWriters, stopReaders func() error
 }

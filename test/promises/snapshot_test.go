@@ -15,7 +15,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
@@ -128,8 +128,6 @@ type wipedApplication struct {
 	sequenceApplication
 	mustWipe         atomic.Bool
 	isWaitingForTurn bool
-	// earlyCheckCount counts the calls of CheckTx from the wipe until that proposal.
-	earlyCheckCount atomic.Int64
 	// exemptHashes names the blocks that may have a polka without this validator. Every proposer repeats such a block
 	// without PrepareProposal, so its rejection would never end.
 	exemptHashes sync.Map
@@ -145,7 +143,6 @@ func (a *wipedApplication) Info(ctx context.Context, request *abci.RequestInfo) 
 // CheckTx outlasts the end of a snapshot restore.
 func (a *wipedApplication) CheckTx(ctx context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	if a.isWaitingForTurn {
-		a.earlyCheckCount.Add(1)
 		time.Sleep(300 * time.Millisecond)
 	}
 	return a.sequenceApplication.CheckTx(ctx, request)
@@ -176,18 +173,29 @@ func TestValidatorThatAwaitedASnapshotRepeatsNoTransaction(t *testing.T) {
 		wiped, observed, &lateSnapshotApplication{hasSnapshot: &hasSnapshot},
 		&recordingApplication{lateSnapshotApplication{hasSnapshot: &hasSnapshot}, &wiped.exemptHashes},
 	}, [4]int64{20, 20, 20, 20})
+	// A node that is behind follows no lane, so only its log can give it payments that have committed.
+	var payments [][]byte
+	for index := range paymentCount {
+		payments = append(payments, fmt.Append(nil, "payment", index))
+	}
+	resumeThird, resumeFourth := run.pauseSigner(3), run.pauseSigner(4)
+	run.submitUntilAccepted(run.nodes[0], payments...)
 	restart := run.applyFault(scenario.Kill, "node:1")
+	resumeThird()
+	resumeFourth()
+	run.requireCommitted(run.nodes[1], payments...)
+	members, err := run.network.SelectMembers([]string{"node:1"})
+	require.NoError(t, err)
+	logPath, savedPath := filepath.Join(members[0].Home, "data", pool.LogDirectoryName), t.TempDir()
+	require.NoError(t, os.CopyFS(savedPath, os.DirFS(logPath)))
 	run.wipeData("node:1")
+	require.NoError(t, os.CopyFS(logPath, os.DirFS(savedPath)))
 	for _, peer := range run.nodes[1:] {
 		run.waitUntilPruned(peer, 1)
 	}
 	wiped.mustWipe.Store(true)
 	restart()
-	for index := range paymentCount {
-		payment := fmt.Append(nil, "payment", index)
-		run.submitUntilAccepted(run.nodes[1], payment)
-		run.requireCommitted(run.nodes[1], payment)
-	}
+	require.Equal(t, paymentCount, run.countPending(run.nodes[0]), "the node must hold the payments")
 	run.waitForBlocks(run.nodes[1], 4)
 	// The chain now needs validator 1, which so has a turn before the transactions that it was sent expire.
 	resume := run.pauseSigner(4)
@@ -195,8 +203,5 @@ func TestValidatorThatAwaitedASnapshotRepeatsNoTransaction(t *testing.T) {
 	run.waitForBlocks(run.nodes[1], 3)
 	resume()
 	run.waitForBlocks(run.nodes[1], 4)
-	if !node.IsMeshDefault { // On the mesh, a node checks no transaction until it is current.
-		require.Positive(t, wiped.earlyCheckCount.Load(), "no check has waited for the snapshot")
-	}
 	require.EqualValues(t, paymentCount, observed.otherCount.Load())
 }

@@ -42,7 +42,7 @@ func waitForSigningKeys(t *testing.T, network *localnet.Network, standby *rpccli
 func TestStandbyTakesOverAllKeysAndFollowsItsCredential(t *testing.T) {
 	t.Parallel()
 	options := localnet.Options{
-		Scenario: scenario.NewUniform(8, 6), Executable: testnettest.BuildBinary(t, "-tags=mesh"),
+		Scenario: scenario.NewUniform(8, 6), Executable: testnettest.BuildBinary(t),
 	}
 	options.Scenario.Operator.KeysPerNode = new(6)
 	options.EditGenesis = func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 250 }

@@ -39,7 +39,7 @@ func waitForUndecidedLock(t *testing.T, network *localnet.Network) (lock chain.M
 func TestCommitLockedBlockAfterPowerLossEverywhere(t *testing.T) {
 	t.Parallel()
 	options := localnet.Options{
-		Scenario: scenario.NewUniform(4, 0), Executable: testnettest.BuildBinary(t, "-tags=mesh"),
+		Scenario: scenario.NewUniform(4, 0), Executable: testnettest.BuildBinary(t),
 		HistoryDirectory: "history",
 	}
 	options.EditGenesis = func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 250 }

@@ -20,7 +20,7 @@ func listAnchors(page []byte) (anchors []string) {
 }
 
 func TestLinksOfTheManualResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "spec/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "spec/*.md", "journal/*.md"} {
 		pages, err := filepath.Glob("../../" + pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, pages, pattern)

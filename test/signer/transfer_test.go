@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 )
 
 func (c *cluster) getTransferFlags() []string {

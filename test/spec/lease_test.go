@@ -28,6 +28,28 @@ func TestLease(t *testing.T) {
 	})
 }
 
+func TestNonceClaim(t *testing.T) {
+	const doubleSignature, doubleVote = "!(is_double_signature)", "!(is_double_vote)"
+	runChecks(t, "nonceclaim", []modelCheck{
+		{"no two messages in one slot, and no double vote beside 0.2.0", "", holds},
+		{"the same with every claim of 0.3.0", "WITHOUT_020", holds},
+		{"a nonce claim gives a lease", "PROBE_NONCE_CLAIM_WINS", "is_leased"},
+		{"the incumbent claims after a long absence", "PROBE_LATE_INCUMBENT_CLAIMS", "incumbent_distance"},
+		{"all epochs have one nonce", "SHARED_NONCE", doubleSignature},
+		{"the commit before the claim may have a tag", "IGNORE_PREVIOUS_COMMIT", doubleSignature},
+		{"the commit after the claim may have a tag", "IGNORE_NEXT_COMMIT", doubleVote},
+		{"a claim at any odd height, beside 0.2.0", "ANY_ODD_HEIGHT", doubleVote},
+		{"a claim at an even height, beside 0.3.0", "EVEN_HEIGHT", doubleSignature},
+		{"a claim during an upgrade", "CLAIM_IN_MIXED_CLUSTER", doubleSignature},
+		{"the winner is the incumbent at once", "WINNER_IS_INCUMBENT", doubleSignature},
+		{"the incumbent ignores election votes", "INCUMBENT_IGNORES_VOTES", doubleSignature},
+		{"the incumbent skips commits", "INCUMBENT_SKIPS_COMMITS", doubleSignature},
+		{"a tagged claim at the last height that a vote covers", "ODD_CLAIM_AT_END_OF_VOTE", doubleVote},
+		{"claims within the lease of a resume", "NO_CLAIM_FLOOR", doubleSignature},
+		{"a reference RPC resumes after a nonce claim", "REFERENCE_ACCEPTS_CLAIM", doubleVote},
+	})
+}
+
 func TestStockSlot(t *testing.T) {
 	const stalled = "!(is_stalled)"
 	runChecks(t, "stockslot", []modelCheck{

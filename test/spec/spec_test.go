@@ -54,7 +54,7 @@ func runVerifier(t *testing.T, fileName string, defines []string) string {
 	for _, arguments := range [][]string{
 		append(generate, "-a", fileName),
 		{"gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048", "-o", "pan", "pan.c"},
-		{filepath.Join(directory, "pan"), "-E", "-m100000", "-w22"},
+		{filepath.Join(directory, "pan"), "-E", "-m400000", "-w22"},
 	} {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Dir = directory

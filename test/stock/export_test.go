@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
@@ -87,8 +87,8 @@ func migrateAfterImportWithoutHistory(n *mockNetwork) {
 
 func exportRestoredRecord(n *mockNetwork) {
 	n.startSigning()
-	beforeJoin := rpctest.NewChain(n.t, chainID, 1, rpctest.NewSigner(90))
-	n.attachValidator("cluster", "a", n.node.address, "--rpc "+beforeJoin.StartServer(nil))
+	n.chain.SetValidators(rpctest.NewSigner(90))
+	n.addBlocks(20)
 	n.loseLogs()
 	shell.WaitUntil(n.t, "the key is no validator", func() bool {
 		return len(n.getClusterStatus("cluster").Keys[0].Fences) == 0
@@ -219,7 +219,7 @@ func migrateBesideOtherNetwork(n *mockNetwork) {
 	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.rpcURL)
 	n.migrateKey()
 	shell.WaitUntil(n.t, "the target distrusts the RPC", func() bool {
-		_, err := n.Try("haltsafe signer status --json --home next/admin | grep -e --trust-rpc")
+		_, err := n.Try("haltsafe signer status --json --home next/admin | grep 'is not the verified one'")
 		return err == nil
 	})
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )

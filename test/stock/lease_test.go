@@ -12,14 +12,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 var leaseTests = map[string]func(*mockNetwork){
 	"LeaseEndsAfterTenHeights":           expireLease,
-	"RestartNeedsAbsenceAndElection":     claimAfterRestart,
-	"LastHolderNeedsElectionLater":       claimAfterLongAbsence,
+	"RestartNeedsAbsenceAndClaim":        claimAfterRestart,
+	"LastHolderReadsMissedCommits":       claimAsIncumbent,
+	"SkippedCommitsEndIncumbency":        claimAfterLongAbsence,
 	"AbsenceBeforeJoiningDoesNotCount":   claimAfterJoining,
 	"AlteredCommitShowsNoAbsence":        hidePrecommits,
 	"NoElectionVoteBeforeNodeTime":       requestLateElectionVotes,
@@ -51,33 +52,27 @@ func expireLease(n *mockNetwork) {
 	require.Nil(n.t, n.requestPrevote())
 }
 
-// isClaimHeight is the schedule on which all copies of a key must agree. Election votes have the other heights.
-func isClaimHeight(height int64) bool {
-	index := height + height/101
-	return (index+index/19)%5 == 0
-}
-
-// requireElection follows the chain until the key has a lease, which must begin two heights after 21 votes and a claim.
-func (n *mockNetwork) requireElection() {
-	voteCount := 0
-	for lastHeight, hasClaimed := n.height+maxClaimBlockCount, false; !hasClaimed; n.height++ {
-		require.Less(n.t, n.height, lastHeight, "the key has claimed no lease")
+// requireNonceClaim follows the chain until the key has a lease, which must begin three heights after a claim at an odd
+// height. The last precommit before that claim must be 12 heights below it. That is at lastHeight so far.
+func (n *mockNetwork) requireNonceClaim(lastHeight int64) {
+	for endHeight, hasClaimed := n.height+maxClaimBlockCount, false; !hasClaimed; n.height++ {
+		require.Less(n.t, n.height, endHeight, "the key has claimed no lease")
 		require.Nil(n.t, n.requestPrevote())
-		timestamp := n.node.requestVote(cmtproto.PrecommitType, n.height+1, 0, chain.BlockID{}).GetTimestamp()
-		if isElectionVote(timestamp) {
-			voteCount++
-		} else {
-			hasClaimed = !timestamp.IsZero()
+		vote := n.node.requestVote(cmtproto.PrecommitType, n.height+1, 0, chain.BlockID{})
+		if vote != nil {
+			require.Nil(n.t, n.node.requestVote(cmtproto.PrecommitType, vote.Height, 1, blockX), "a height has one kind")
+			if hasClaimed = !isElectionVote(vote.Timestamp); hasClaimed {
+				require.True(n.t, isNonceClaim(vote.Timestamp), "timestamp=%v", vote.Timestamp)
+				require.True(n.t, vote.Height%2 == 1 && vote.Height == lastHeight+12, "%d after %d", vote.Height, lastHeight)
+			}
+			lastHeight = vote.Height
 		}
-		if !timestamp.IsZero() {
-			require.Nil(n.t, n.node.requestVote(cmtproto.PrecommitType, n.height+1, 1, blockX), "a height has one kind")
-			require.Equal(n.t, isClaimHeight(n.height+1), hasClaimed, "height %d", n.height+1)
-		}
-		n.chain.AddBlock(timestamp)
+		n.chain.AddSignedBlock(vote.GetTimestamp(), vote.GetSignature())
 	}
-	require.GreaterOrEqual(n.t, voteCount, 21)
-	n.addBlocks(1)
-	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, n.height, 0, chain.BlockID{}))
+	for range 2 {
+		n.addBlocks(1)
+		require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, n.height, 0, chain.BlockID{}))
+	}
 	require.NotNil(n.t, n.requestPrevote())
 }
 
@@ -102,15 +97,30 @@ func (n *mockNetwork) requireNoPrecommit(blockCount int, clockOffset time.Durati
 func claimAfterRestart(n *mockNetwork) {
 	n.startSigning()
 	require.Equal(n.t, 1, n.followChain(1))
+	lastHeight := n.height
 	n.restartCluster("true")
 	n.requireNoPrecommit(11, 0)
-	n.requireElection()
+	n.requireNonceClaim(lastHeight)
 }
 
+// claimAfterLongAbsence has the replica miss more blocks than it reads in one poll.
 func claimAfterLongAbsence(n *mockNetwork) {
 	n.startSigning()
-	n.addBlocks(55)
-	n.requireElection()
+	lastHeight := n.height
+	n.addBlocks(140)
+	n.requireNonceClaim(lastHeight)
+}
+
+// claimAsIncumbent has a node that precommits only nil, and so waits up to 12 heights for its first election vote.
+func claimAsIncumbent(n *mockNetwork) {
+	n.startSigning()
+	n.addBlocks(100)
+	for endHeight := n.height + 25; n.requestPrevote() == nil; n.height++ {
+		require.Less(n.t, n.height, endHeight, "the key has claimed no lease")
+		vote := n.node.requestVote(cmtproto.PrecommitType, n.height+1, 0, chain.BlockID{})
+		require.False(n.t, isNonceClaim(vote.GetTimestamp()))
+		n.chain.AddBlock(vote.GetTimestamp())
+	}
 }
 
 // importBesideChain imports a key, and creates a chain with blockCount blocks that lack it.

@@ -17,7 +17,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
@@ -127,13 +127,12 @@ func (n *mockNetwork) requestPrevote() *cmtproto.Vote {
 // followChain commits blockCount blocks, and returns the number of them that have a precommit of the key.
 func (n *mockNetwork) followChain(blockCount int) (signedCount int) {
 	for range blockCount {
-		var timestamp time.Time
 		n.height++
-		if vote := n.node.requestVote(cmtproto.PrecommitType, n.height, 0, chain.BlockID{}); vote != nil {
-			timestamp = vote.Timestamp
+		vote := n.node.requestVote(cmtproto.PrecommitType, n.height, 0, chain.BlockID{})
+		if vote != nil {
 			signedCount++
 		}
-		n.chain.AddBlock(timestamp)
+		n.chain.AddSignedBlock(vote.GetTimestamp(), vote.GetSignature())
 	}
 	return signedCount
 }

@@ -241,6 +241,7 @@ func (n *network) waitForClaim(description string, condition func() bool) {
 }
 
 func isElectionVote(timestamp time.Time) bool { return timestamp.Nanosecond() == 500_000_001 }
+func isNonceClaim(timestamp time.Time) bool   { return timestamp.Nanosecond() == 500_000_002 }
 
 func (n *network) newSignatureCondition(keys []chain.PublicKey) func() bool {
 	height, missing := n.getHeight()+3, slices.Clone(keys)
@@ -256,6 +257,7 @@ func (n *network) newSignatureCondition(keys []chain.PublicKey) func() bool {
 			for _, signature := range commit.Commit.Signatures {
 				missing = slices.DeleteFunc(missing, func(key chain.PublicKey) bool {
 					return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit && !isElectionVote(signature.Timestamp) &&
+						!isNonceClaim(signature.Timestamp) &&
 						key.Address() == chain.Address(signature.ValidatorAddress)
 				})
 			}

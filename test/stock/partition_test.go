@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
@@ -85,13 +85,18 @@ func newStoppedNetwork(t *testing.T) *network {
 	return n
 }
 
-func startProxiedNetwork(stopped *network) *proxiedNetwork {
+func startProxiedReplicas(stopped *network) *proxiedNetwork {
 	n := &proxiedNetwork{mockNetwork: &mockNetwork{network: stopped}}
 	for index := range n.listeners {
 		n.startProxy(index)
 		n.startProxiedReplica(index)
 	}
 	n.waitForReplicas("cluster")
+	return n
+}
+
+func startProxiedNetwork(stopped *network) *proxiedNetwork {
+	n := startProxiedReplicas(stopped)
 	n.generateKey("validator")
 	return n
 }

@@ -9,18 +9,24 @@ import (
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 var resumeTests = map[string]func(*mockNetwork){
 	"PendingFloorDelaysClaimAfterRecovery": delayClaimAfterRecovery,
 	"FloorOfResumeSurvivesRestore":         restoreAfterResume,
-	"TrustRPCLowersFloorOfResetChain":      lowerFloorOfResetChain,
+	"ResetChainGetsNoVoteAfterLostLogs":    resetChainAndLoseLogs,
+	"RecoveryToResetChainIsRefused":        recoverToResetChain,
+	"TrustRPCFollowsRelaunchAboveRoot":     relaunchAboveRoot,
+	"LaunchAboveRootNeedsTrustRPC":         launchAboveRoot,
+	"ImportedMarkSurvivesLostLogs":         importMarkAboveChain,
 	"ResumeNamesSeveralAffectedKeys":       resumeSeveralKeys,
 	"ResumeNeedsVotesOfReference":          resumeBesideFailingReference,
 	"ResumeWaitsForReplay":                 resumeDuringReplay,
@@ -66,18 +72,100 @@ func restoreAfterResume(n *mockNetwork) {
 	n.requireClaim()
 }
 
-func lowerFloorOfResetChain(n *mockNetwork) {
-	n.createChain(n.generateKey("validator"), 500)
-	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
-	n.waitForRegistry(`"height": 512`)
-	n.createChain(n.key, 20)
-	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.rpcURL)
+// resetChainAndLoseLogs keeps the validators, so that only the block of the trust root tells the two chains apart.
+func resetChainAndLoseLogs(n *mockNetwork) {
+	n.key, n.height = n.generateKey("validator"), 0
+	validators := []rpctest.Validator{rpctest.NewSigner(90), rpctest.NewValidator(n.key, 10)}
+	n.chain = rpctest.NewChain(n.t, chainID, 1, validators...)
+	n.addBlocks(2)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(nil))
+	n.waitForRegistry(`"validators"`)
+	require.Equal(n.t, 3, n.followChain(3))
+
+	n.chain = rpctest.NewChain(n.t, chainID, 3, validators...)
+	n.addBlocks(1)
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.chain.StartServer(nil))
+	n.loseLogs()
+	n.waitForStatus("relaunched at height 3")
+
+	n.chain, n.height = rpctest.NewChain(n.t, chainID, 1, validators...), 0
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.chain.StartServer(nil))
 	n.node.waitForSigner()
-	require.ErrorContains(n.t, n.resumeKeys("cluster", "--trust-rpc --height 21"), "the trusted validators stay")
+	require.Error(n.t, n.resumeKeys("cluster", "--height 0"), "the empty chain passed for a launch")
+	n.waitForStatus("below the verified block 2")
+	n.addBlocks(3)
 	require.NoError(n.t, n.resumeKeys("cluster", "--trust-rpc"))
-	n.restartReplicas("cluster", "true")
+	n.waitForStatus("block 2 is not the verified one")
+	require.Nil(n.t, n.requestPrevote())
+}
+
+func recoverToResetChain(n *mockNetwork) {
+	n.startSigning()
+	n.waitForRegistry(`"validators"`)
+	n.waitForReplicas("cluster")
+	n.killReplicas(replicaNames...)
+	n.startCluster("next")
+	n.createChain(n.parseKey(n.Run("haltsafe key generate other --home next/admin --chain-id $CHAIN_ID --stock")), 3)
+	n.Run("haltsafe signer attach --home next/admin --key other --replica a --privval " + n.startProbe().address +
+		" --rpc " + n.rpcURL)
+	shell.WaitUntil(n.t, "the target has a root", func() bool {
+		return strings.Contains(n.Run("cat next/a/config/registry.json"), `"validators"`)
+	})
+	n.requireFailure("haltsafe signer recover --home cluster/admin --to next/admin --prepare", "is not the verified one")
+}
+
+func relaunchAboveRoot(n *mockNetwork) {
+	n.startSigning()
+	n.waitForRegistry(`"validators"`)
+	n.height = 20
+	n.chain = rpctest.NewChain(n.t, chainID, n.height+1, rpctest.NewSigner(90), rpctest.NewValidator(n.key, 10))
+	n.addBlocks(20)
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.chain.StartServer(nil))
 	n.node.waitForSigner()
-	require.Zero(n.t, n.followChain(10), "a lease may have begun at the RPC's height")
+	n.waitForStatus("--trust-rpc")
+	require.ErrorContains(n.t, n.resumeKeys("cluster", "--trust-rpc --height 41"), "the trusted validators stay")
+	require.NoError(n.t, n.resumeKeys("cluster", "--trust-rpc"))
+	n.requireClaim()
+}
+
+// launchAboveRoot loses the logs in a halt, and relaunches the chain at the halted height, which the key has signed.
+func launchAboveRoot(n *mockNetwork) {
+	n.startSigning()
+	n.waitForRegistry(`"validators"`)
+	n.waitForReplicas("cluster")
+	signedHeight := n.requestPrevote().Height
+	n.loseLogs()
+	n.waitForStatus("A resume is refused")
+	n.chain = rpctest.NewChain(n.t, chainID, signedHeight, rpctest.NewSigner(90), rpctest.NewValidator(n.key, 10))
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.chain.StartServer(nil))
+	n.node.waitForSigner()
+	if n.resumeKeys("cluster", "--height 0") == nil {
+		require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, signedHeight, 0, blockX), "a double vote")
+	}
+	n.waitForStatus(fmt.Sprint("relaunched at height ", signedHeight))
+
+	n.chain = rpctest.NewChain(n.t, chainID, signedHeight+1, rpctest.NewSigner(90), rpctest.NewValidator(n.key, 10))
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.chain.StartServer(nil))
+	require.NoError(n.t, n.resumeKeys("cluster", "--trust-rpc"))
+	n.height = 0
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, signedHeight+1, 0, blockX))
+}
+
+// importMarkAboveChain has a state file from before a reset, so the trust root can only be a block of the new chain.
+func importMarkAboveChain(n *mockNetwork) {
+	const markHeight = 70
+	n.createChain(n.parseKey(n.Run(fmt.Sprintf(`$COMETBFT init --home node > /dev/null
+		echo '{"height": "%d", "round": 0, "step": 3}' > state.json
+		haltsafe key import validator --home cluster/admin --chain-id $CHAIN_ID --stock --format cometbft \
+			--key-file node/config/priv_validator_key.json --state-file state.json`, markHeight))), 0)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.loseLogs()
+	assert.ErrorContains(n.t, n.resumeKeys("cluster", "--height 0"), lease.ErrLogsIncomplete.Error())
+	n.addBlocks(20)
+	n.node.waitForSigner()
+	require.Zero(n.t, n.followChain(markHeight-20), "the key has signed these heights for the former chain")
 	n.requireClaim()
 }
 
@@ -201,14 +289,15 @@ func claimWithTwoCopies(n *mockNetwork) {
 	nodes := []*probe{n.attachProbe("cluster", "a", "--rpc "+n.rpcURL), n.attachProbe("next", "a", "--rpc "+n.rpcURL)}
 	for hasLease := false; !hasLease; n.height++ {
 		require.Less(n.t, n.height, int64(3*maxClaimBlockCount), "no copy has claimed a lease")
-		var timestamp time.Time
+		var committed *cmtproto.Vote
 		for _, n.node = range nodes {
 			hasLease = n.requestPrevote() != nil || hasLease
 			if vote := n.node.requestVote(cmtproto.PrecommitType, n.height+1, 0, chain.BlockID{}); vote != nil {
-				require.True(n.t, timestamp.IsZero() || timestamp.Equal(vote.Timestamp), "two precommits at %d", vote.Height)
-				timestamp = vote.Timestamp
+				require.True(n.t, committed == nil || committed.Timestamp.Equal(vote.Timestamp),
+					"two precommits at %d", vote.Height)
+				committed = vote
 			}
 		}
-		n.chain.AddBlock(timestamp)
+		n.chain.AddSignedBlock(committed.GetTimestamp(), committed.GetSignature())
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -44,8 +45,8 @@ func (n *network) readOwnMessages(node *node) (messages []consensusproto.Message
 }
 
 // requireOneSignaturePerSlot stops the nodes and compares their logs, with those of earlier calls too. ed25519 is
-// deterministic, so another timestamp is another signature. It
-// returns the number of slots for which several nodes got the signature.
+// deterministic, so another timestamp is another signature. A nonce claim has a signature for each copy, so its sign
+// bytes stand for that. It returns the number of slots for which several nodes got the signature.
 func (n *network) requireOneSignaturePerSlot() (sharedCount int) {
 	signatures, extensionCount := n.signatures, 0
 	for _, node := range n.nodes {
@@ -61,6 +62,9 @@ func (n *network) requireOneSignaturePerSlot() (sharedCount int) {
 					vote.Type,
 					vote.ValidatorAddress,
 				), vote.Signature
+				if isNonceClaim(vote.Timestamp) {
+					signature = cmttypes.VoteSignBytes(chainID, vote)
+				}
 				if vote.Type == cmtproto.PrecommitType && len(vote.Extension) == extensionSize {
 					extensionCount++
 				}

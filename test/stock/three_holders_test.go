@@ -4,20 +4,32 @@ package stock
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 )
+
+// generateWithoutCheckScript builds a command line that adds a CometBFT key to three key holders, as 0.3.0 did.
+const generateWithoutCheckScript = `source=%[1]s/internal/signer/admin/witness.go
+sed 's/if !key.Stock ||/if true ||/' "$source" > witness.go
+echo "{\"Replace\": {\"$source\": \"$PWD/witness.go\"}}" > overlay.json
+go build -C %[1]s -overlay "$PWD/overlay.json" -o "$PWD/unchecked" ./cmd/haltsafe
+./unchecked key generate --home cluster/admin --chain-id $CHAIN_ID --stock validator`
 
 // startThreeKeyHolders runs w as a third key holder with the network's node, and returns the node of b.
 func startThreeKeyHolders(t *testing.T) (*proxiedNetwork, *probe) {
 	stopped := newStoppedNetwork(t)
 	stopped.Run(fmt.Sprintf("rm -r cluster; haltsafe signer init --dir cluster --name cluster "+
 		"--replica a=%[1]s:26680 --replica b=%[1]s:26681 --replica w=%[1]s:26682", stopped.GetHost(0)))
-	n := startProxiedNetwork(stopped)
+	n := startProxiedReplicas(stopped)
+	root, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	n.Run(fmt.Sprintf(generateWithoutCheckScript, root))
 	n.signFirstBlocks(n.getClusterStatus("cluster").Keys[0].PublicKey, "w")
 	return n, n.attachProbe("cluster", "b", "--rpc "+n.rpcURL)
 }
@@ -131,4 +143,29 @@ func TestSuccessiveLogLossesHideNoTie(t *testing.T) {
 	loser.waitForSigner()
 	require.Nil(t, requestNilPrecommit(loser), "the slot has a second signature after the restore of w")
 	loser.waitForSignature(cmtproto.PrevoteType, 2, blockX)
+}
+
+func TestThreeKeyHoldersGetNoNewKey(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 1)
+	n.importFileKey("cluster")
+	holders := fmt.Sprintf("--replica b=%s:26601 --replica w=%[1]s:26602", n.GetHost(0))
+	n.Run(fmt.Sprintf("haltsafe signer init --dir next --name next --replica a=%s:26600 %s", n.GetHost(0), holders))
+	n.Run(fmt.Sprintf("haltsafe signer init --dir single --name single --replica a=%s:26610", n.GetHost(0)))
+	n.startReplicasOf("next", replicaNames...)
+	n.startReplicasOf("single", "a")
+	n.Run("for c in next single; do haltsafe signer status --wait 60s --home $c/admin; done")
+	n.importFileKey("single")
+	for _, script := range []string{
+		"haltsafe key generate validator --home next/admin --chain-id $CHAIN_ID --stock",
+		"haltsafe key import validator --home next/admin --chain-id $CHAIN_ID --stock --format cometbft --no-history " +
+			"--key-file node0/config/priv_validator_key.json",
+		migrateScript,
+		"haltsafe signer grow --home single/admin --prepare single " + holders,
+	} {
+		_, err := n.Try(script)
+		require.ErrorContains(t, err, "cannot be added to three key holders", script)
+	}
+	require.NotContains(t, n.Run("cat cluster/admin/config/registry.json"), `"export"`, "the source has kept the key")
+	n.Run("haltsafe key generate native --home next/admin --chain-id native-1")
 }

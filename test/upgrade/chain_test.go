@@ -40,14 +40,18 @@ func (n *network) getCustomerBalance() uint64 {
 	return account.Balance
 }
 
-// createHistory leaves a pruned chain with transfers, a delegation, and a completed and a pending unbonding.
-func (n *network) createHistory() {
-	waitForHeight(n.t, n.getClient(0), 5)
-	// Five blocks can commit before a new node has confirmed that it is current.
+// Blocks can commit before a new node has confirmed that it is current.
+func (n *network) waitUntilQueriesAnswer() {
 	shell.WaitUntil(n.t, "node 0 answers queries", func() bool {
 		_, err := n.Try("haltsafe query account $OWNER --node $RPC")
 		return err == nil
 	})
+}
+
+// createHistory leaves a pruned chain with transfers, a delegation, and a completed and a pending unbonding.
+func (n *network) createHistory() {
+	waitForHeight(n.t, n.getClient(0), 5)
+	n.waitUntilQueriesAnswer()
 	n.Run("haltsafe tx transfer $CUSTOMER 50000000 --key-file owner.json --node $RPC")
 	n.Run("haltsafe tx delegate $VALIDATOR1 9000000 --key-file customer.json --node $RPC")
 	n.Run("haltsafe tx undelegate $VALIDATOR1 1000000 --key-file customer.json --node $RPC")

@@ -39,6 +39,10 @@ func TestUpgradedReplicaSignsNothingWithSecondRelease(t *testing.T) {
 	firstHeight := max(getHeight(t, n.getClient(0)), getHeight(t, n.getClient(1))) + 2
 	installUpgrade(t, n.Shell)
 	n.startReplicas("main", "a")
+	// The replica renews its trust root once after a start, and any later command would copy that to the admin home.
+	shell.WaitUntil(t, "replica a has renewed its trust root", func() bool {
+		return strings.Contains(n.Run("cat main/a/config/registry.json"), "verified_hash")
+	})
 	n.requireRefusal()
 
 	initializeCluster(n.Shell, "next", n.GetHost(3))

@@ -16,7 +16,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
@@ -252,6 +252,6 @@ func TestPreviousReleaseExportsNoRecoveredKey(t *testing.T) {
 	installRelease(t, n.Shell, thirdRelease)
 	_, err := n.Try("haltsafe key export hub --home main/admin --format cometbft " +
 		"--key-file key.json --state-file state.json")
-	require.ErrorContains(t, err, "since its recovery")
+	require.ErrorContains(t, err, "may only read from a replica of 0.4.0")
 	require.NoFileExists(t, n.Join("key.json"))
 }

@@ -108,20 +108,21 @@ func TestVirtualBinary(t *testing.T) {
 		runCommand(t, "go", "build", "-o", release, "./cmd/haltsafe")
 		virtualSymbols := strings.Join(listVirtualSymbols(t, binary), "\n")
 		for _, expected := range []string{
-			"virtual.validSignatures", "virtual.(*Process).reserveCore", "findOrAddEntry", "runtime.virtualQuantum",
-			"signature.decompressKeyOnce", "decodeShared", "virtualnet.", "virtualrun.",
+			"virtual.validSignatures", "virtual.(*Process).reserveCore", "findOrAddResult", "runtime.virtualQuantum",
+			"virtualnet.", "virtualrun.",
 		} {
 			require.Contains(t, virtualSymbols, expected)
 		}
 		require.Empty(t, listVirtualSymbols(t, release))
-		require.Zero(t, unsafe.Sizeof(virtual.BatchVerdicts{})+unsafe.Sizeof(virtual.Cache[bool]{}))
+		require.Zero(t, unsafe.Sizeof(virtual.BatchVerdicts{}))
+		require.Equal(t, unsafe.Sizeof(virtual.Cache[bool]{}.MaxCount), unsafe.Sizeof(virtual.Cache[bool]{}),
+			"a cache may hold only its limit")
 	})
 }
 
 var (
-	virtualSymbolPattern = regexp.MustCompile(
-		`.*(/virtual(net|run)?\.|runtime\.\w*[vV]irtual|decompressKeyOnce|decodeShared).*`)
-	// These methods are stubs if their types have no field.
+	virtualSymbolPattern = regexp.MustCompile(`.*(/virtual(net|run)?\.|runtime\.\w*[vV]irtual).*`)
+	// These methods are stubs if their types have no field for results.
 	stubSymbolPattern = regexp.MustCompile(`virtual\.(ErrKilled|\(\*BatchVerdicts\)\.\w+|\(\*Cache\[.*\]\)\.Get)$`)
 )
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/maphash"
+	"runtime"
 	"slices"
 )
 
@@ -34,6 +35,35 @@ func (t *Table) findSlot(key []byte) (shardIndex, slot int) {
 		slot = (slot + 1) & (len(slots) - 1)
 	}
 	return shardIndex, slot
+}
+
+// Prefetch reads what the lookups of the concatenated keys will, one level at a time, so that the cache misses overlap.
+func (t *Table) Prefetch(keys []byte) {
+	var slots [prefetchCount]*uint32
+	var records [prefetchCount][]byte
+	var sum byte
+	for chunk := range slices.Chunk(keys, prefetchCount*t.keySize) {
+		count := len(chunk) / t.keySize
+		for index := range count {
+			shardIndex, hash := t.hashKey(chunk[index*t.keySize:][:t.keySize])
+			shardSlots := t.shards[shardIndex].slots
+			slots[index] = &shardSlots[hash&(len(shardSlots)-1)]
+		}
+		var entries [prefetchCount]uint32
+		for index, slot := range slots[:count] {
+			entries[index] = *slot
+		}
+		found := records[:0]
+		for _, entry := range entries[:count] {
+			if entry != 0 {
+				found = append(found, t.getRecord(int(entry)-1))
+			}
+		}
+		for _, record := range found {
+			sum += record[0] + record[len(record)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // storeEntry puts an entry whose key is not in the index into the first free slot of its probe sequence.

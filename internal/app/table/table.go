@@ -74,6 +74,9 @@ func (t *Table) Modify(position int) []byte { return t.modifyRecord(position)[t.
 
 // Find returns the position of key.
 func (t *Table) Find(key []byte) (position int, found bool) {
+	if t.records.size == 0 {
+		return -1, false
+	}
 	shardIndex, slot := t.findSlot(key)
 	position = int(t.shards[shardIndex].slots[slot]) - 1
 	return position, position >= 0

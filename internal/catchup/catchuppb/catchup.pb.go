@@ -99,8 +99,10 @@ type Request struct {
 	SnapshotFormat uint32                 `protobuf:"varint,5,opt,name=snapshot_format,json=snapshotFormat,proto3" json:"snapshot_format,omitempty"`
 	ChunkIndex     uint32                 `protobuf:"varint,6,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
 	MaxHeight      int64                  `protobuf:"varint,7,opt,name=max_height,json=maxHeight,proto3" json:"max_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// BLOCK: the response may have a hint in place of the block.
+	AcceptsHint   bool `protobuf:"varint,8,opt,name=accepts_hint,json=acceptsHint,proto3" json:"accepts_hint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -182,6 +184,13 @@ func (x *Request) GetMaxHeight() int64 {
 	return 0
 }
 
+func (x *Request) GetAcceptsHint() bool {
+	if x != nil {
+		return x.AcceptsHint
+	}
+	return false
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -200,7 +209,9 @@ type Response struct {
 	Block       []byte             `protobuf:"bytes,6,opt,name=block,proto3" json:"block,omitempty"`
 	Commit      *chainpb.VoteGroup `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
 	ResultCodes []uint32           `protobuf:"varint,8,rep,packed,name=result_codes,json=resultCodes,proto3" json:"result_codes,omitempty"`
-	State       *chainpb.State     `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
+	// BLOCK: how to assemble the block from the batches of the lanes. See package recipe.
+	Hint  []byte         `protobuf:"bytes,20,opt,name=hint,proto3" json:"hint,omitempty"`
+	State *chainpb.State `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
 	// SNAPSHOT_LIST: tendermint.abci.Snapshot, newest first.
 	Snapshots [][]byte `protobuf:"bytes,10,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Chunk     []byte   `protobuf:"bytes,11,opt,name=chunk,proto3" json:"chunk,omitempty"`
@@ -318,6 +329,13 @@ func (x *Response) GetResultCodes() []uint32 {
 	return nil
 }
 
+func (x *Response) GetHint() []byte {
+	if x != nil {
+		return x.Hint
+	}
+	return nil
+}
+
 func (x *Response) GetState() *chainpb.State {
 	if x != nil {
 		return x.State
@@ -385,7 +403,7 @@ var File_internal_catchup_catchuppb_catchup_proto protoreflect.FileDescriptor
 
 const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catchup/catchuppb/catchup.proto\x12\x10haltsafe.catchup\x1a\"internal/chain/chainpb/chain.proto\"\xe7\x02\n" +
+	"(internal/catchup/catchuppb/catchup.proto\x12\x10haltsafe.catchup\x1a\"internal/chain/chainpb/chain.proto\"\x8a\x03\n" +
 	"\aRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x122\n" +
@@ -395,7 +413,8 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\vchunk_index\x18\x06 \x01(\rR\n" +
 	"chunkIndex\x12\x1d\n" +
 	"\n" +
-	"max_height\x18\a \x01(\x03R\tmaxHeight\"}\n" +
+	"max_height\x18\a \x01(\x03R\tmaxHeight\x12!\n" +
+	"\faccepts_hint\x18\b \x01(\bR\vacceptsHint\"}\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BLOCK\x10\x01\x12\x11\n" +
@@ -405,7 +424,7 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"\x06STATUS\x10\x05\x12\b\n" +
 	"\x04LINK\x10\x06\x12\v\n" +
-	"\aRESULTS\x10\a\"\xf5\x04\n" +
+	"\aRESULTS\x10\a\"\x89\x05\n" +
 	"\bResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -416,7 +435,8 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x14\n" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x121\n" +
 	"\x06commit\x18\a \x01(\v2\x19.haltsafe.chain.VoteGroupR\x06commit\x12!\n" +
-	"\fresult_codes\x18\b \x03(\rR\vresultCodes\x12+\n" +
+	"\fresult_codes\x18\b \x03(\rR\vresultCodes\x12\x12\n" +
+	"\x04hint\x18\x14 \x01(\fR\x04hint\x12+\n" +
 	"\x05state\x18\t \x01(\v2\x15.haltsafe.chain.StateR\x05state\x12\x1c\n" +
 	"\tsnapshots\x18\n" +
 	" \x03(\fR\tsnapshots\x12\x14\n" +

@@ -39,7 +39,7 @@ func GetPart(encoded []byte, index int) []byte {
 // HashPart returns the hash that a Manifest lists for part.
 func HashPart(part []byte) chain.Hash {
 	virtual.Charge(virtual.HashedKilobyte, 1+len(part)>>10)
-	return sha256.Sum256(part)
+	return virtual.SumSHA256(part)
 }
 
 // NewManifest returns the manifest of a block of blockBytes whose parts have hashes.
@@ -95,7 +95,7 @@ func ComputeID(rules chain.RulesVersion, block *chain.Block, encoded []byte) (ch
 		Hash: block.Hash(), PartsHash: manifest.Hash(), PartCount: manifestPartCount, Time: block.Header.Time.UnixNano(),
 	}
 	if rules < chain.RulesV4 {
-		id.PartsHash, id.PartCount = HashShards(encoded, nil), CountShards(encoded)
+		id.PartsHash, id.PartCount = HashShards(encoded), CountShards(encoded)
 	}
 	return id, manifest
 }
@@ -105,5 +105,5 @@ func MatchesID(id chain.BlockID, encoded []byte) bool {
 	if HasManifest(id) {
 		return ComputeManifest(encoded).Hash() == id.PartsHash
 	}
-	return id.PartCount == CountShards(encoded) && id.PartsHash == HashShards(encoded, nil)
+	return id.PartCount == CountShards(encoded) && id.PartsHash == HashShards(encoded)
 }

@@ -35,13 +35,10 @@ var getCoders = sync.OnceValue(func() (coders [maxDataShards + 1]reedsolomon.Enc
 
 var shardHashCache virtual.Cache[chain.Hash]
 
-// HashShards returns the PartsHash over the shards of encoded. Only a test network sets editShards.
-func HashShards(encoded []byte, editShards func([][]byte)) chain.Hash {
+// HashShards returns the PartsHash over the shards of encoded.
+func HashShards(encoded []byte) chain.Hash {
 	virtual.Charge(virtual.HashedKilobyte, 2*len(encoded)>>10)
-	if editShards != nil {
-		return hashShards(encoded, editShards)
-	}
-	hash, _ := shardHashCache.Get(func() (chain.Hash, error) { return hashShards(encoded, nil), nil }, encoded)
+	hash, _ := shardHashCache.Get(func() (chain.Hash, error) { return hashShards(encoded), nil }, encoded)
 	return hash
 }
 
@@ -53,8 +50,7 @@ func countDataShards(encoded []byte) int {
 }
 
 // hashShards computes the parity one stripe at a time, so that it needs little memory and stays in the cache.
-// editShards, if set, is applied to a copy of the first stripe.
-func hashShards(encoded []byte, editShards func([][]byte)) chain.Hash {
+func hashShards(encoded []byte) chain.Hash {
 	dataCount := countDataShards(encoded)
 	shardBytes := max(1, (len(encoded)+dataCount-1)/dataCount)
 	shards, digests := make([][]byte, 2*dataCount), make([]hash.Hash, 2*dataCount)
@@ -63,11 +59,11 @@ func hashShards(encoded []byte, editShards func([][]byte)) chain.Hash {
 	}
 	buffer := make([]byte, len(shards)*min(shardBytes, stripeBytes))
 	for offset := 0; offset < shardBytes; offset += stripeBytes {
-		size, isEdited := min(stripeBytes, shardBytes-offset), offset == 0 && editShards != nil
+		size := min(stripeBytes, shardBytes-offset)
 		for index := range shards {
 			shards[index] = buffer[index*size:][:size]
 			start := min(len(encoded), index*shardBytes+offset)
-			if start+size <= len(encoded) && !isEdited {
+			if start+size <= len(encoded) {
 				shards[index] = encoded[start:][:size]
 			} else if index < dataCount {
 				clear(shards[index][copy(shards[index], encoded[start:]):])
@@ -75,9 +71,6 @@ func hashShards(encoded []byte, editShards func([][]byte)) chain.Hash {
 		}
 		if err := getCoders()[dataCount].Encode(shards); err != nil {
 			panic(fmt.Sprintf("encode block of %d bytes: %v", len(encoded), err))
-		}
-		if isEdited {
-			editShards(shards)
 		}
 		for index, shard := range shards {
 			_, _ = digests[index].Write(shard) // A hash does not fail.

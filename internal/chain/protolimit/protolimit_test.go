@@ -23,5 +23,5 @@ func TestCountNestedElementsWithoutAllocation(t *testing.T) {
 	require.Equal(t, Counts{Messages: 2002, Strings: 7}, counts)
 	require.NoError(t, CheckElementCount(block, encoded, 2009))
 	require.ErrorContains(t, CheckElementCount(block, encoded, 2008), "2009 elements in repeated fields, limit is 2008")
-	require.ErrorContains(t, CheckElementCount(block, encoded[:100], 2009), "malformed")
+	require.ErrorContains(t, CheckElementCount(block, encoded[:100], 49), "malformed")
 }

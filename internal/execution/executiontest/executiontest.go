@@ -18,8 +18,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/chain/parts"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -182,10 +182,7 @@ func (n *Node) DecideBlock(t testing.TB, block *chain.Block) execution.Decision 
 	require.NoError(t, err)
 	decoded, err := chain.DecodeBlock(encoded)
 	require.NoError(t, err)
-	parts := gossip.SplitBlock(encoded)
-	id := chain.BlockID{
-		Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: block.Header.Time.UnixNano(),
-	}
+	id, _ := parts.ComputeID(chain.RulesV1, block, encoded) // All rules allow this form.
 	precommit := chain.Message{Position: chain.Position{Height: block.Header.Height, Step: chain.StepPrecommit}, Block: id}
 	return execution.Decision{
 		Block: decoded, ID: id, Encoded: encoded, Commit: n.network.SignGroup(n.State().Validators, precommit),

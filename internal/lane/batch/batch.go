@@ -86,7 +86,7 @@ func Decode(lane LaneID, encoded []byte) (*Batch, error) {
 			len(encoded), HeaderBytes, HeaderBytes+MaxBodyBytes)
 	}
 	virtual.Charge(virtual.HashedKilobyte, 1+len(encoded)>>10)
-	return hashHeader(lane, encoded, sha256.Sum256(encoded[HeaderBytes:])), nil
+	return hashHeader(lane, encoded, virtual.SumSHA256(encoded[HeaderBytes:])), nil
 }
 
 // DecodeSummary returns a batch without its body. It does not verify the signature.

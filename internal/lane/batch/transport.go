@@ -1,6 +1,10 @@
 package batch
 
-import "time"
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
 
 // Route leads from a lane's owner back to the sender of a submission. Only the Transport reads it. It is immutable.
 type Route []byte
@@ -17,13 +21,17 @@ type Transport interface {
 	// SendSubmission sends payload toward the owner of another node's lane, and reports whether there is a first hop.
 	// It can be lost.
 	SendSubmission(lane LaneID, payload []byte) bool
-	// SendReply answers a submission to the node's own lane. It can be lost, and any hop can forge it.
+	// SendReply answers a submission. It can be lost, and any hop can forge it.
 	SendReply(lane LaneID, route Route, payload []byte)
-	// GetPathDelay estimates the one-way delay to the owner of lane.
-	GetPathDelay(lane LaneID) (delay time.Duration, hasRoute bool)
+	// GetPath estimates the round trip to the owner of lane. isOwnerRemote is set if the round trips of the hops show
+	// that the owner is not in this node's site.
+	GetPath(lane LaneID) (roundTrip time.Duration, isOwnerRemote, hasRoute bool)
 	// GetReplicaTips returns the highest sequence numbers of lane that a node in another site, and that any other node,
 	// is known to hold.
 	GetReplicaTips(lane LaneID) (remoteTip, peerTip uint64)
+	// GetSpreadTip returns the highest sequence number of a followed lane that the voters are expected to hold when a
+	// proposal reaches them, and for how long later batches wait. isSigner is false for a peer whose vote is not awaited.
+	GetSpreadTip(lane LaneID, isSigner func(*mesh.Peer) bool) (tip uint64, delay time.Duration)
 }
 
 // Listener receives the events of a Transport. Package lane implements it.
@@ -40,10 +48,9 @@ type Listener interface {
 	HandleLaneFault(lane LaneID, reason error)
 	// HandleReplicaTips reports that a result of GetReplicaTips has risen.
 	HandleReplicaTips(lane LaneID)
-	// HandleSubmission gets a payload for the node's own lane. isStaked is set if every node on its way has power,
-	// as far as those nodes tell the truth.
+	// HandleSubmission gets a payload for the node's own lane, or one for which this node has no next hop. isStaked is
+	// set if every node on its way has power, as far as those nodes tell the truth.
 	HandleSubmission(lane LaneID, isStaked bool, route Route, payload []byte)
-	// HandleReply gets the payload of a SendReply. isFromOtherSite is set if the round trips of its hops show that
-	// the owner is not in this node's site.
-	HandleReply(lane LaneID, isFromOtherSite bool, payload []byte)
+	// HandleReply gets the payload of a SendReply.
+	HandleReply(lane LaneID, payload []byte)
 }

@@ -25,14 +25,21 @@ func (t *Trees) isUplinkBusy() bool { return t.budget.uplinkFreeAt > t.mesh.Now(
 
 // sendNextBatch returns the size of the batch, or zero if there is none or it must wait.
 func (t *Trees) sendNextBatch(child *edge) int {
+	byteCount := t.sendBatch(child, child.sentTip+1)
+	if byteCount > 0 {
+		child.sentTip, child.isAnswerDue = child.sentTip+1, false
+	}
+	return byteCount
+}
+
+func (t *Trees) sendBatch(child *edge, sequence uint64) int {
 	followed := child.lane
-	next := followed.findRecord(child.sentTip + 1)
+	next := followed.findRecord(sequence)
 	if next == nil || !child.peer.HasBulkWindow() || t.isUplinkBusy() {
 		return 0
 	}
-	child.sentTip, child.isAnswerDue = next.Sequence, false
-	header := appendDuration(append(make([]byte, 0, 2+pathBytes), kindBatch, followed.alias), followed.path.delay)
-	header = append(header, followed.path.hopCount, encodeBool(followed.path.hasLeftSite))
+	header := appendDuration(append(make([]byte, 0, 2+pathBytes), kindBatch, followed.alias), followed.path.roundTripSum)
+	header = append(appendDuration(header, followed.path.longestRoundTrip), followed.path.hopCount)
 	t.sendMessage(child.peer.Peer, 0, header, next.Encoded)
 	seconds := float64(len(next.Encoded)) / (pacedUplinkShare * t.mesh.Self.UplinkRate)
 	t.budget.uplinkFreeAt = max(t.budget.uplinkFreeAt, t.mesh.Now()) + time.Duration(seconds*float64(time.Second))

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,4 +38,33 @@ func TestLateAnswerStartsLane(t *testing.T) {
 	c.Run(3 * time.Second)
 	require.Positive(t, thin.Counters.TimeoutCount)
 	require.Greater(t, thin.Counters.BatchBytes, int64(thin.DownlinkRate))
+}
+
+// On a full downlink, a repair waits for the candidate, or else for the parent. So it can be due only until it has
+// cancelled the candidate.
+func TestRepairThatCancelsItsCandidateMayFindNoSource(t *testing.T) {
+	c, thin := startThinCluster(t, 0)
+	thin.DownlinkRate = 300e3
+	c.Run(3 * time.Second)
+	thin.Call(func() {
+		require.True(t, thin.Mesh.IsDownlinkFull())
+		followed := thin.lanes[slices.IndexFunc(thin.lanes, func(l *lane) bool { return l.parent != nil })]
+		var others []*edge
+		for _, other := range followed.edges {
+			if other != followed.parent {
+				thin.cancelSubscription(other, 0)
+				other.tip, other.awaitedSince, other.announcedAt, other.endedAt = 0, 0, 0, 0
+				if other.peer.IsUsable() {
+					others = append(others, other)
+				}
+			}
+		}
+		candidate, skipping := others[0], others[1]
+		thin.subscribeAt(candidate, false)
+		candidate.activeAt, followed.parent.activeAt = 0, c.Now()
+		skipping.tip, skipping.expiredTip = followed.getTip()+2, followed.getTip()+1
+		thin.repairLane(followed)
+		require.Nil(t, followed.candidate)
+		require.NotNil(t, followed.parent)
+	})
 }

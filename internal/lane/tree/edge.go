@@ -22,6 +22,9 @@ type neighbor struct {
 	cost time.Duration
 	// sourceCount is the number of this node's subscriptions at the peer.
 	sourceCount int
+	// hasSentStatus is set by the first status, which follows the peer's first announcements.
+	hasSentStatus bool
+	request       batchRequest
 	reputation
 }
 
@@ -82,8 +85,8 @@ func (t *Trees) handleAnnouncement(from *neighbor, alias byte, payload []byte) e
 		followed.attachEdge(announced)
 		return nil
 	}
-	if t.isObsolete(announced) {
-		announced.reportAt = t.mesh.Now() // The next status can show a new batch.
+	if t.isObsolete(announced) || !from.IsUsable() {
+		announced.reportAt = t.mesh.Now() // The next status can show a new batch, and tells the peer's height.
 		return nil
 	}
 	return t.listener.HandleLane(announced.descriptor)
@@ -126,7 +129,7 @@ func (t *Trees) reportLanes() {
 	isReported := map[descriptorKey]bool{}
 	for _, peer := range t.mesh.GetPeers() {
 		for _, announced := range t.neighbors[peer.Index].edges {
-			if announced == nil || announced.lane != nil || announced.reportAt > t.mesh.Now() ||
+			if announced == nil || announced.lane != nil || !peer.IsUsable() || announced.reportAt > t.mesh.Now() ||
 				t.mesh.Now()-announced.advancedAt > stallTimeout || t.isObsolete(announced) {
 				continue
 			}

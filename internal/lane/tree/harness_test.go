@@ -143,7 +143,7 @@ func (m *member) HandleSubmission(lane batch.LaneID, _ bool, route batch.Route, 
 	m.SendReply(lane, route, payload)
 }
 
-func (m *member) HandleReply(_ batch.LaneID, _ bool, payload []byte) {
+func (m *member) HandleReply(_ batch.LaneID, payload []byte) {
 	m.replies = append(m.replies, string(payload))
 }
 

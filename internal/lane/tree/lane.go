@@ -28,6 +28,9 @@ type lane struct {
 	// parent and candidate are the edges with a subscription of this node. Either can be nil.
 	parent, candidate *edge
 	repairTimer       *mesh.Timer
+	// requestedAt is the time of the last batchRequest, or zero.
+	requestedAt  time.Duration
+	requestTimer *mesh.Timer
 	// upstream delivered last, over path. It held that batch before this node, so these edges form no cycle.
 	upstream *edge
 	path     path

@@ -24,25 +24,27 @@ const (
 	kindCancellation
 	// kindRefusal ends the receiver's subscription.
 	kindRefusal
-	// kindBatch: the sender's path (duration, hop count, hasLeftSite), batch.
+	// kindBatch: the sender's path (the sum and the maximum of its round trips, hop count), batch.
 	kindBatch
 	// kindConflict: the summaries of two batches that cannot be in one lane.
 	kindConflict
 	// kindSubmission: isStaked (1 byte), size of the route (1 byte), route, payload.
 	kindSubmission
-	// kindReply: the sum and the maximum of the earlier hops' round trips, size of the route (1 byte), route, payload.
+	// kindReply: size of the route (1 byte), route, payload.
 	kindReply
+	// kindRequest: the sequence number of one batch (8 bytes). The answer is a kindBatch, or nothing.
+	kindRequest
 	kindCount
 )
 
 const (
 	laneIDBytes = len(mesh.NodeID{}) + 8
-	pathBytes   = 4
+	pathBytes   = 5
 )
 
 var minPayloadBytes = [kindCount]int{
-	kindAnnouncement: laneIDBytes, kindSubscription: 11,
-	kindBatch: pathBytes + batch.HeaderBytes, kindConflict: 2 * len(batch.Summary{}), kindSubmission: 2, kindReply: 5,
+	kindAnnouncement: laneIDBytes, kindSubscription: 11, kindRequest: 8,
+	kindBatch: pathBytes + batch.HeaderBytes, kindConflict: 2 * len(batch.Summary{}), kindSubmission: 2, kindReply: 1,
 }
 
 func (t *Trees) sendMessage(to *mesh.Peer, maxDelay time.Duration, parts ...[]byte) {
@@ -77,16 +79,19 @@ func (t *Trees) handleLaneMessage(source *edge, kind byte, payload []byte) error
 		t.handleSubscription(source, binary.BigEndian.Uint64(payload), payload[8] != 0, decodeDuration(payload[9:]))
 	case kindCancellation:
 		t.handleCancellation(source)
+	case kindRequest:
+		t.handleRequest(source, binary.BigEndian.Uint64(payload))
 	case kindRefusal:
 		t.handleRefusal(source)
 	case kindBatch:
-		return t.handleBatch(source, path{decodeDuration(payload), payload[2], payload[3] != 0}, payload[pathBytes:])
+		senderPath := path{decodeDuration(payload), decodeDuration(payload[2:]), payload[4]}
+		return t.handleBatch(source, senderPath, payload[pathBytes:])
 	case kindConflict:
 		return t.handleConflict(source.lane, payload)
 	case kindSubmission:
 		return t.handleSubmission(source, payload[0] != 0, payload[1:])
 	case kindReply:
-		return t.handleReply(source, roundTrips{decodeDuration(payload), decodeDuration(payload[2:])}, payload[4:])
+		return t.handleReply(source, payload)
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ const (
 	// While its downlink is full, a node starts no trial, and replaces a source only after maxCongestedDelay without a
 	// batch. The late ones are on their way.
 	maxCongestedDelay = 4 * time.Second
+	// A node above saturatedLoad does the same, since they wait for its core.
+	saturatedLoad = 0.97
 	// maxHandicap bounds the delay that a peer can gain by reporting a low load.
 	maxHandicap = 60 * time.Millisecond
 	// retryDelay is the time between the end of a subscription and a repair over the same edge. The other two apply
@@ -37,6 +39,10 @@ const (
 	minTrialGain = 30 * time.Millisecond
 	// maxTrialCount bounds the trials in each maintenanceInterval.
 	maxTrialCount = 2
+	// After a burst that builds the trees, trials are rare: on a busy host or a lossy link, noise always promises a gain.
+	// Those that relieve a busy parent are exempt.
+	trialBurstCount = 24
+	trialsPerSecond = 0.5
 )
 
 func (n *neighbor) getAnswerTimeout() time.Duration { return 2*n.RoundTrip + answerTimeout }
@@ -82,6 +88,10 @@ func (e *edge) computeHandicap() time.Duration {
 	return min(maxHandicap, max(0, computeLoadCost(e.lane.parent.peer.Load)-computeLoadCost(e.peer.Load)))
 }
 
+func (e *edge) relievesParent() bool {
+	return e.lane.parent.peer.Load > maxLoad && e.computeHandicap() == maxHandicap
+}
+
 // scaleByDuplicates lengthens a timeout, because further subscriptions only add to the queues that cause duplicates.
 func (t *Trees) scaleByDuplicates(timeout time.Duration) time.Duration {
 	return max(t.mesh.Self.ScaleDuration(timeout), time.Duration(float64(timeout)*(1+duplicateBackoff*t.duplicateShare)))
@@ -94,7 +104,8 @@ func (t *Trees) computeRepairTime(source *edge) time.Duration {
 	if parent := source.lane.parent; parent != nil && parent.peer.IsUsable() {
 		repairAt += delay
 	}
-	if current := cmp.Or(source.lane.candidate, source.lane.parent); current != nil && t.mesh.IsDownlinkFull() {
+	if current := cmp.Or(source.lane.candidate, source.lane.parent); current != nil &&
+		(t.mesh.IsDownlinkFull() || t.mesh.Self.Load > saturatedLoad && current.peer.IsUsable()) {
 		repairAt = max(repairAt, min(t.mesh.Now()+repairDelay, current.activeAt+maxCongestedDelay))
 	}
 	if source.isBypass() {
@@ -119,6 +130,7 @@ func (t *Trees) repairLane(followed *lane) {
 	if followed.isOwn {
 		return
 	}
+	t.requestBatches(followed)
 	now, repairAt := t.mesh.Now(), mesh.Never
 	isEligible := func(e *edge) bool { return !e.isSource() && e.isAhead() && e.peer.IsUsable() }
 	for _, other := range followed.edges {
@@ -127,7 +139,7 @@ func (t *Trees) repairLane(followed *lane) {
 		}
 	}
 	if candidate := followed.candidate; candidate != nil && candidate.hasEarlyArrival() {
-		repairAt = max(repairAt, followed.advancedAt+candidate.peer.getAnswerTimeout())
+		repairAt = max(repairAt, max(followed.advancedAt, followed.requestedAt)+candidate.peer.getAnswerTimeout())
 	} else if candidate != nil && candidate.isRepair {
 		repairAt = max(repairAt, candidate.activeAt+t.scaleByDuplicates(candidate.peer.getAnswerTimeout()))
 	}
@@ -144,10 +156,13 @@ func (t *Trees) repairLane(followed *lane) {
 			}
 			t.cancelSubscription(candidate, 0)
 		}
-		t.subscribeAt(t.selectSource(followed, func(e *edge) bool {
+		// The cancellation can postpone the repair time of every edge. It has scheduled the next attempt.
+		if source := t.selectSource(followed, func(e *edge) bool {
 			return isEligible(e) && !e.hasEndedWithin(retryDelay, now) &&
 				(!e.requiresSkip() && !e.isBypass() || t.computeRepairTime(e) <= now)
-		}), true)
+		}); source != nil {
+			t.subscribeAt(source, true)
+		}
 	case repairAt != mesh.Never:
 		followed.repairTimer.FireWithin(repairAt - now)
 	case followed.parent == nil && followed.candidate == nil:
@@ -196,13 +211,13 @@ func (t *Trees) selectSource(followed *lane, isEligible func(*edge) bool) (best 
 
 // startTrials subscribes over the edges that promise the most gain against their lanes' parents.
 func (t *Trees) startTrials() {
-	if t.mesh.IsDownlinkFull() {
+	if t.mesh.IsDownlinkFull() || t.mesh.Self.Load > saturatedLoad {
 		return
 	}
 	now := t.mesh.Now()
 	for range maxTrialCount {
 		var best *edge
-		bestGain := t.scaleByDuplicates(minTrialGain)
+		bestGain, hasBudget := t.scaleByDuplicates(minTrialGain), t.trialLimiter.TokensAt(t.mesh.GetClock()) >= 1
 		for _, followed := range t.lanes {
 			if followed.parent == nil || followed.candidate != nil {
 				continue
@@ -211,6 +226,7 @@ func (t *Trees) startTrials() {
 			for _, other := range followed.edges {
 				gain := other.getLead() + parentCost - other.computeCost()
 				if gain > bestGain && other != followed.parent && other.hasSlot && !other.requiresSkip() &&
+					(hasBudget || other.relievesParent()) &&
 					other.isIndependent() && other.getLead()+other.computeHandicap() > 0 &&
 					other.peer.IsUsable() && !other.peer.isSuspect(now) &&
 					!other.hasEndedWithin(trialRetryDelay, now) && (!other.isBypass() || t.bypassAt+bypassInterval <= now) {
@@ -221,6 +237,7 @@ func (t *Trees) startTrials() {
 		if best == nil {
 			return
 		}
+		t.trialLimiter.AllowN(t.mesh.GetClock(), 1)
 		t.subscribeAt(best, false)
 	}
 }

@@ -42,7 +42,15 @@ func (l *lane) canHoldEarly(sequence uint64) bool {
 
 func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error {
 	followed, sequence := source.lane, batch.PeekSequence(encoded)
+	isRequested := source.isRequested(sequence)
+	if isRequested {
+		source.peer.request = batchRequest{}
+		followed.requestTimer.FireWithin(0)
+	}
 	if sequence > source.receivedTip {
+		if source.isClaimOpen && t.mesh.Now() < source.claimedAt+2*source.peer.getAnswerTimeout() {
+			source.peer.penaltyEndsAt -= failurePenalty // With packet loss, a correct peer loses most races.
+		}
 		source.claim, source.receivedTip = claim{}, sequence
 		if sequence <= followed.getTip() {
 			source.activeAt = t.mesh.Now()
@@ -52,7 +60,8 @@ func (t *Trees) handleBatch(source *edge, senderPath path, encoded []byte) error
 		return t.handleDuplicate(source, sequence, encoded)
 	}
 	isNext := sequence == followed.getTip()+1 || source.maySkip
-	if !isNext && (!source.isSource() || !source.omitsBacklog || !followed.canHoldEarly(sequence)) {
+	mayBeEarly := isRequested || source.isSource() && source.omitsBacklog
+	if !isNext && (!mayBeEarly || !followed.canHoldEarly(sequence)) {
 		t.Counters.DuplicateBytes += int64(len(encoded))
 		if followed.findEarlyIndex(sequence) < 0 {
 			t.cancelSubscription(source, 0)
@@ -125,6 +134,11 @@ func (t *Trees) deliverBatch(followed *lane, next arrival) {
 		return early.Sequence <= next.Sequence
 	})
 	t.decideRace(next.source, 0)
+	var remoteTip uint64
+	if next.path.hasLeftSite() {
+		remoteTip = next.Sequence
+	}
+	t.raiseReplicaTips(followed, next.source.peer, next.Sequence, remoteTip)
 	err := t.listener.HandleBatch(next.Batch)
 	switch {
 	case !t.isFollowed(followed):
@@ -133,10 +147,5 @@ func (t *Trees) deliverBatch(followed *lane, next arrival) {
 		t.listener.HandleLaneFault(followed.Lane, err)
 	default:
 		t.forwardBatches(followed)
-		var remoteTip uint64
-		if next.path.hasLeftSite {
-			remoteTip = next.Sequence
-		}
-		t.raiseReplicaTips(followed, next.source.peer, next.Sequence, remoteTip)
 	}
 }

@@ -18,36 +18,55 @@ const (
 	maxRouteHopCount = 32
 	// maxQueuedBytes bounds a peer's unacknowledged bytes, above which routed messages are dropped.
 	maxQueuedBytes = 2 << 20
+	// A submission of minDirectBytes takes a connection to the owner, if there is one. Parents are few, so a burst would
+	// otherwise wait for the congestion windows of a few distant connections.
+	minDirectBytes = 4 << 10
 	// hopDelay is the estimated time that a node takes to forward a message.
 	hopDelay = time.Millisecond
 )
 
 // path describes how a batch came from its owner, as far as the nodes on it tell the truth.
 type path struct {
-	delay    time.Duration
-	hopCount byte
-	// hasLeftSite is set if a hop joined two sites. At least one of them is not this node's.
-	hasLeftSite bool
+	// roundTripSum covers all hops, and longestRoundTrip those whose length is proven.
+	roundTripSum, longestRoundTrip time.Duration
+	hopCount                       byte
 }
 
 func (p path) addHop(peer *mesh.Peer) path {
 	return path{
-		p.delay + peer.RoundTrip/2 + hopDelay, min(p.hopCount, math.MaxUint8-1) + 1, p.hasLeftSite || peer.IsProvenRemote(),
+		p.roundTripSum + peer.RoundTrip, max(p.longestRoundTrip, peer.GetProvenRoundTrip()),
+		min(p.hopCount, math.MaxUint8-1) + 1,
 	}
+}
+
+// hasLeftSite reports whether a hop joined two sites. At least one of them is not this node's.
+func (p path) hasLeftSite() bool { return mesh.SpansSites(p.longestRoundTrip) }
+
+// isOwnerRemote applies the triangle inequality, with an eighth of the longest hop as a margin: the other hops cannot
+// have led back to the owner's site.
+func (p path) isOwnerRemote() bool {
+	return mesh.SpansSites(p.longestRoundTrip*7/8 - (p.roundTripSum - p.longestRoundTrip))
 }
 
 // findNextHop returns the peer that delivered the last batch, or nil. Even a connection to the owner is no substitute:
 // batches prove a link several times a second, and statuses take up to 2 s to show a cut.
-func (t *Trees) findNextHop(followed *lane) (*mesh.Peer, time.Duration) {
+func (t *Trees) findNextHop(followed *lane) *mesh.Peer {
 	if followed == nil || followed.upstream == nil || !followed.upstream.peer.IsUsable() {
-		return nil, 0
+		return nil
 	}
-	return followed.upstream.peer.Peer, followed.path.delay
+	return followed.upstream.peer.Peer
 }
 
-func (t *Trees) GetPathDelay(id batch.LaneID) (delay time.Duration, hasRoute bool) {
-	nextHop, delay := t.findNextHop(t.lanesByID[id])
-	return delay, nextHop != nil
+func (t *Trees) GetPath(id batch.LaneID) (roundTrip time.Duration, isOwnerRemote, hasRoute bool) {
+	followed := t.lanesByID[id]
+	if t.findNextHop(followed) == nil {
+		return 0, false, false
+	}
+	if owner := t.mesh.FindPeer(id.Owner); owner != nil {
+		isOwnerRemote = owner.IsProvenRemote()
+	}
+	roundTrip = followed.path.roundTripSum + 2*hopDelay*time.Duration(followed.path.hopCount)
+	return roundTrip, isOwnerRemote || followed.path.isOwnerRemote(), true
 }
 
 func (t *Trees) SendSubmission(id batch.LaneID, payload []byte) bool {
@@ -55,7 +74,12 @@ func (t *Trees) SendSubmission(id batch.LaneID, payload []byte) bool {
 }
 
 func (t *Trees) forwardSubmission(followed *lane, isStaked bool, route batch.Route, payload []byte) bool {
-	nextHop, _ := t.findNextHop(followed)
+	nextHop := t.findNextHop(followed)
+	if nextHop != nil && len(payload) >= minDirectBytes {
+		if owner := t.mesh.FindPeer(followed.Lane.Owner); owner != nil && owner.IsUsable() && owner.HasBulkWindow() {
+			nextHop = owner
+		}
+	}
 	return nextHop != nil &&
 		t.sendRoutedMessage(nextHop, []byte{kindSubmission, followed.alias, encodeBool(isStaked)}, route, payload)
 }
@@ -68,49 +92,32 @@ func (t *Trees) handleSubmission(source *edge, isStaked bool, message []byte) er
 	route = binary.BigEndian.AppendUint16(slices.Clip(route), uint16(source.peer.Index))
 	route = binary.BigEndian.AppendUint16(route, source.peer.routeLabel)
 	isStaked = isStaked && source.peer.Power > 0
-	if source.lane.isOwn {
+	if len(route) < maxRouteHopCount*routeHopBytes && !t.forwardSubmission(source.lane, isStaked, route, payload) {
 		t.listener.HandleSubmission(source.lane.Lane, isStaked, route, payload)
-	} else if len(route) < maxRouteHopCount*routeHopBytes {
-		t.forwardSubmission(source.lane, isStaked, route, payload)
 	}
 	return nil
 }
 
-// roundTrips summarizes the hops of a reply.
-type roundTrips struct{ sum, longest time.Duration }
-
-// hasLeftSite applies the triangle inequality, with an eighth of the longest hop as a margin: the other hops cannot
-// have led back to the owner's site.
-func (r roundTrips) hasLeftSite() bool {
-	owner := mesh.Peer{Link: mesh.Link{RoundTrip: r.longest*7/8 - (r.sum - r.longest)}}
-	return owner.IsInOtherSite()
-}
-
 func (t *Trees) SendReply(id batch.LaneID, route batch.Route, payload []byte) {
-	if own := t.lanesByID[id]; own != nil && len(route) > 0 {
-		t.forwardReply(own, roundTrips{}, route, payload)
+	followed, offset := t.lanesByID[id], len(route)-routeHopBytes
+	if followed == nil || offset < 0 {
+		return
 	}
-}
-
-func (t *Trees) forwardReply(followed *lane, hops roundTrips, route batch.Route, payload []byte) {
-	offset := len(route) - routeHopBytes
 	index, label := int(binary.BigEndian.Uint16(route[offset:])), binary.BigEndian.Uint16(route[offset+2:])
 	if index < len(t.neighbors) && t.neighbors[index] != nil && t.neighbors[index].routeLabel == label {
-		header := appendDuration(appendDuration([]byte{kindReply, followed.alias}, hops.sum), hops.longest)
-		t.sendRoutedMessage(t.neighbors[index].Peer, header, route[:offset], payload)
+		t.sendRoutedMessage(t.neighbors[index].Peer, []byte{kindReply, followed.alias}, route[:offset], payload)
 	}
 }
 
-func (t *Trees) handleReply(source *edge, hops roundTrips, message []byte) error {
+func (t *Trees) handleReply(source *edge, message []byte) error {
 	route, payload, err := cutRoute(message)
 	if err != nil {
 		return err
 	}
-	hops = roundTrips{hops.sum + source.peer.RoundTrip, max(hops.longest, source.peer.GetProvenRoundTrip())}
 	if len(route) == 0 {
-		t.listener.HandleReply(source.lane.Lane, hops.hasLeftSite(), payload)
+		t.listener.HandleReply(source.lane.Lane, payload)
 	} else {
-		t.forwardReply(source.lane, hops, route, payload)
+		t.SendReply(source.lane.Lane, route, payload)
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type offer struct {
 	// leads are the last two samples of how much earlier a batch would have arrived from the peer than it did. A status
 	// and a batch take the same time over the link, so a sample needs neither a common clock nor the round trip.
 	leads [2]time.Duration
+	// isLate is set if the last status lacked a batch for longer than toleratedLag.
+	isLate bool
 }
 
 // getLead returns the lower sample, since one retransmission above this node gives every peer a lead.
@@ -70,6 +72,10 @@ func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
 	}
 	sender := t.neighbors[from.Index]
 	sender.cost = decodeDuration(section)
+	if !sender.hasSentStatus {
+		sender.hasSentStatus = true
+		t.reportTimer.FireWithin(0)
+	}
 	// Only a node without a peer in another site, as behind its sentries, relies on what its peers know of one.
 	isIndirect := !slices.ContainsFunc(t.mesh.GetPeers(), (*mesh.Peer).IsProvenRemote)
 	for offers := section[statusHeaderBytes:]; len(offers) > 0; {
@@ -102,6 +108,7 @@ func (t *Trees) HandleStatus(from *mesh.Peer, section []byte) error {
 
 func (t *Trees) compareTips(source *edge, tipAge time.Duration, hasAdvanced bool) {
 	followed, now := source.lane, t.mesh.Now()
+	source.isLate = source.measureMissingAge(now) > source.peer.RoundTrip+toleratedLag
 	if source.isAhead() {
 		if source.awaitedTip == 0 {
 			source.awaitedTip, source.awaitedSince, source.awaitedAge = source.tip, now, tipAge

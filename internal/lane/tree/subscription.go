@@ -31,8 +31,9 @@ type subscription struct {
 // shouldOmitBacklog reports whether the parent is late but still delivers, and a backlog could take long over e. With
 // packet loss, a distant connection carries little more than one lane, so it would never catch up.
 func (e *edge) shouldOmitBacklog(now time.Duration) bool {
-	return e.hasSlot && e.lane.parent != nil && now-e.lane.advancedAt < e.peer.getAnswerTimeout() &&
-		(!e.isRepair || e.getLead() > repairDelay/2) && e.isWindowLimited()
+	return e.isBacklogRequested(now) || e.hasSlot && e.lane.parent != nil &&
+		now-e.lane.advancedAt < e.peer.getAnswerTimeout() && (!e.isRepair || e.getLead() > repairDelay/2) &&
+		e.isWindowLimited()
 }
 
 // subscribeAt makes source the candidate of a lane that has none.
@@ -92,7 +93,8 @@ func (t *Trees) cancelBlockedSources() {
 	for _, followed := range t.lanes {
 		for _, early := range followed.earlyArrivals {
 			source := early.source
-			if source.omitsBacklog && t.mesh.Now()-followed.advancedAt > source.peer.getAnswerTimeout() {
+			if source.omitsBacklog && t.mesh.Now()-followed.advancedAt > source.peer.getAnswerTimeout() &&
+				!source.isBacklogRequested(t.mesh.Now()) {
 				t.cancelSubscription(source, 0)
 			}
 		}
@@ -116,7 +118,7 @@ func (t *Trees) handleRefusal(source *edge) {
 func (t *Trees) decideRace(source *edge, lag time.Duration) {
 	followed, now := source.lane, t.mesh.Now()
 	parent, candidate := followed.parent, followed.candidate
-	if candidate == nil || parent == nil {
+	if candidate == nil || parent == nil || !source.isSource() {
 		if source == candidate {
 			t.promoteCandidate(followed)
 		}

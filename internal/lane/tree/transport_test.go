@@ -113,7 +113,7 @@ func TestRouteSubmissionsWithoutCycles(t *testing.T) {
 			c.Run(10 * time.Millisecond)
 			for _, m := range c.members {
 				for hopCount := 0; ; hopCount++ {
-					nextHop, _ := m.findNextHop(m.lanesByID[id])
+					nextHop := m.findNextHop(m.lanesByID[id])
 					if nextHop == nil {
 						break
 					}
@@ -143,7 +143,7 @@ func TestDropSubmissionInForcedCycle(t *testing.T) {
 	c.requireDelivery(time.Second)
 	c.Run(time.Second)
 	faulty, origin, arrivalCount := c.members[2], c.members[3], 0
-	if delay, hasRoute := origin.GetPathDelay(id); !hasRoute || delay != 3*(nearRoundTrip/2+hopDelay) {
+	if delay, _, hasRoute := origin.GetPath(id); !hasRoute || delay != 3*(nearRoundTrip+2*hopDelay) {
 		t.Fatalf("path delay is %v (hasRoute %t), expected that of three hops", delay, hasRoute)
 	}
 	faulty.lanes[0].upstream = faulty.neighbors[faulty.Mesh.FindPeer(origin.ID).Index].findEdge(id)

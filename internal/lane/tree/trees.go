@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
@@ -76,13 +78,15 @@ type Trees struct {
 	store     store
 	budget    budget
 
-	maintenanceTimer, pacingTimer *mesh.Timer
-	maintainedAt                  time.Duration
+	maintenanceTimer, pacingTimer, reportTimer *mesh.Timer
+	maintainedAt                               time.Duration
 	// duplicateShare is the recent share of duplicates among the received bytes, measured up to measuredCounters.
 	duplicateShare   float64
 	measuredCounters Counters
 	// timeoutShare is the recent share of timeouts among the repairs.
 	timeoutShare float64
+	// trialLimiter bounds the trials.
+	trialLimiter *rate.Limiter
 	// bypassAt is the earliest time of the next bypass.
 	bypassAt time.Duration
 	// progressedAt is the last time at which a new batch arrived, or a withholder was disconnected.
@@ -99,8 +103,9 @@ func New(node *mesh.Mesh, listener batch.Listener) *Trees {
 func newUnregistered(node *mesh.Mesh, listener batch.Listener) *Trees {
 	t := &Trees{
 		mesh: node, listener: listener, lanesByID: map[batch.LaneID]*lane{}, droppedLanes: map[batch.LaneID]droppedLane{},
+		trialLimiter: rate.NewLimiter(trialsPerSecond, trialBurstCount),
 	}
-	t.pacingTimer = node.NewTimer(t.advanceCursors)
+	t.pacingTimer, t.reportTimer = node.NewTimer(t.advanceCursors), node.NewTimer(t.reportLanes)
 	t.maintenanceTimer = node.NewTimer(t.runMaintenance)
 	t.maintenanceTimer.Reset(maintenanceInterval)
 	return t
@@ -139,6 +144,7 @@ func (t *Trees) FollowLane(descriptor batch.Descriptor) {
 	}
 	followed := &lane{Descriptor: descriptor, followedAt: t.mesh.Now()}
 	followed.repairTimer = t.mesh.NewTimer(func() { t.repairLane(followed) })
+	followed.requestTimer = t.mesh.NewTimer(func() { t.requestBatches(followed) })
 	for slices.ContainsFunc(t.lanes, func(other *lane) bool { return other.alias == followed.alias }) {
 		followed.alias++
 	}
@@ -166,7 +172,16 @@ func (t *Trees) DropLane(id batch.LaneID) {
 	t.lanes = deleteElement(t.lanes, dropped)
 	t.sumRates()
 	dropped.repairTimer.Stop()
+	dropped.requestTimer.Stop()
 	t.store.removeLane(dropped)
+	isStalled := t.mesh.Now()-max(dropped.followedAt, dropped.advancedAt) > stallTimeout
+	for _, peer := range t.mesh.GetPeers() {
+		maxDelay := mesh.MaxStatusInterval
+		if edge := t.neighbors[peer.Index].findEdge(id); edge != nil && !isStalled && (edge.isChild || edge.isSource()) {
+			maxDelay = 0 // Only these peers wait for a batch, or send one.
+		}
+		t.sendMessage(peer, maxDelay, []byte{kindWithdrawal, dropped.alias})
+	}
 	for _, detached := range dropped.edges {
 		if detached.isSource() {
 			detached.peer.sourceCount--
@@ -174,13 +189,6 @@ func (t *Trees) DropLane(id batch.LaneID) {
 		detached.awaitedTip, detached.claim = 0, claim{}
 		detached.lane, detached.subscription, detached.cursor = nil, subscription{}, cursor{}
 		detached.reportAt = t.mesh.Now() + reportInterval
-	}
-	var maxDelay time.Duration
-	if t.mesh.Now()-max(dropped.followedAt, dropped.advancedAt) > stallTimeout {
-		maxDelay = mesh.MaxStatusInterval // No peer waits for a batch of a stalled lane.
-	}
-	for _, peer := range t.mesh.GetPeers() {
-		t.sendMessage(peer, maxDelay, []byte{kindWithdrawal, dropped.alias})
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package feed floods small items over a mesh. A node subscribes to a few peers, its feeds, and serves a bounded number
 // of subscribers. All topics share the subscriptions, and so their packets.
 //
-// A topic sends its own new items to all peers, and the items that it has verified to GetSubscribers. Its section of
+// A topic sends the items that it has verified to GetSubscribers, and its own also to DrawOthers. Its section of
 // a status is its inventory. If a peer's inventory shows an item that the feeds do not deliver, the node requests it
 // there, and a peer that then delivers replaces the least useful feed. So an item crosses any path that exists.
 package feed
@@ -75,6 +75,17 @@ func (f *Feeds) Register(id mesh.ProtocolID, topic Topic) {
 
 // GetSubscribers returns the peers that get every new item. Do not modify or keep the slice.
 func (f *Feeds) GetSubscribers() []*mesh.Peer { return f.subscribers }
+
+// DrawOthers returns random usable peers that are no subscribers, so that both together are at most totalCount.
+func (f *Feeds) DrawOthers(totalCount int) []*mesh.Peer {
+	others := slices.DeleteFunc(slices.Clone(f.mesh.GetPeers()), func(peer *mesh.Peer) bool {
+		return !peer.IsUsable() || slices.Contains(f.subscribers, peer)
+	})
+	f.mesh.Random.Shuffle(len(others), func(first, second int) {
+		others[first], others[second] = others[second], others[first]
+	})
+	return others[:min(len(others), max(totalCount-len(f.subscribers), 0))]
+}
 
 // MarkUseful records that a peer was the first to deliver itemCount valid items of a topic. The peer may have left.
 func (f *Feeds) MarkUseful(from *mesh.Peer, id mesh.ProtocolID, itemCount int) {

@@ -15,6 +15,9 @@ const (
 	// node whose feeds are less useful than repair, since withholding or undialable nodes offer no slots of their own.
 	SlotCount      = 6
 	MaxSubscribers = 12
+	// MinRecipientCount is the number of peers that get a node's own item from it. Those that are no subscribers save
+	// the flood a hop or two, and no subscriber can keep the item from them.
+	MinRecipientCount = 8
 	// nearRoundTrip separates near peers from distant ones.
 	nearRoundTrip = 30 * time.Millisecond
 	// replacementInterval spaces the replacements of feeds that are still usable.

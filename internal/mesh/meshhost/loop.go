@@ -1,6 +1,4 @@
 // Package meshhost runs a mesh.Mesh in one goroutine, over the connections of a p2p.Host.
-//
-// A node starts it only in a build with the tag mesh. See journal/mesh-and-lanes.md.
 package meshhost
 
 import (
@@ -10,12 +8,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
@@ -60,7 +58,7 @@ type Loop struct {
 func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
 	loop := &Loop{
 		host: host, startedAt: time.Now(), events: newQueue(), jobs: newQueue(), validators: validators,
-		connections: map[mesh.NodeID]p2p.Peer{}, sampledCPU: readCPUTime(), stopped: make(chan struct{}),
+		connections: map[mesh.NodeID]p2p.Peer{}, sampledCPU: platform.ReadCPUTime(), stopped: make(chan struct{}),
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -104,10 +102,13 @@ func (l *Loop) SetValidators(validators *chain.ValidatorSet) {
 	l.Post(func() { l.validators = validators })
 }
 
-// ScaleDuration is mesh.Self.ScaleBackgroundPeriod for any goroutine.
-func (l *Loop) ScaleDuration(duration time.Duration) time.Duration {
+// ScaleBackgroundPeriod is that of mesh.Self, for any goroutine.
+func (l *Loop) ScaleBackgroundPeriod(duration time.Duration) time.Duration {
 	return l.sampledSelf.Load().ScaleBackgroundPeriod(duration)
 }
+
+// GetLoad is mesh.Self.Load for any goroutine.
+func (l *Loop) GetLoad() float64 { return l.sampledSelf.Load().Load }
 
 // Run handles events and jobs until ctx ends.
 func (l *Loop) Run(ctx context.Context) {
@@ -174,20 +175,12 @@ func (l *Loop) sampleHost() {
 }
 
 func (l *Loop) sampleLoad() {
-	cpuTime, seconds := readCPUTime(), (l.Mesh.Now() - l.sampledAt).Seconds()
-	cpuSeconds := (cpuTime - l.sampledCPU).Seconds() / float64(virtual.GetThreadCount())
+	cpuTime, seconds := platform.ReadCPUTime(), (l.Mesh.Now() - l.sampledAt).Seconds()
+	cpuSeconds := (cpuTime - l.sampledCPU).Seconds() / float64(platform.GetProcessorCount())
 	l.Mesh.Self.Load = min(max(cpuSeconds, float64(l.sentBytes)/l.Mesh.Self.UplinkRate)/seconds, 1)
 	l.Mesh.Self.Slowdown = l.slowdownMeter.updateSlowdown()
+	l.host.SetSchedulingDelay(l.Mesh.GetSchedulingDelay())
 	l.sampledAt, l.sampledCPU, l.sentBytes = l.Mesh.Now(), cpuTime, 0
-}
-
-func readCPUTime() time.Duration {
-	if virtual.IsEnabled {
-		return virtual.GetChargedTime()
-	}
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // driver implements mesh.Driver.
@@ -216,7 +209,11 @@ func (d driver) StartJob(work, finish func()) {
 func (d driver) Sign(signBytes []byte) chain.Signature { return d.host.Sign(signBytes) }
 
 func (driver) VerifySignature(signer mesh.NodeID, signBytes []byte, signature chain.Signature) bool {
-	return chain.PublicKey(signer).Verify(signBytes, signature)
+	// A batch keeps larger tables for its keys than PublicKey.Verify, and these keys recur.
+	isValid, _ := chain.VerifyBatch([]chain.SignatureCheck{
+		{Key: chain.PublicKey(signer), SignBytes: signBytes, Signature: signature},
+	})
+	return isValid
 }
 
 func (d driver) ResolveStakes(node mesh.NodeID, credential []byte) (stakes []mesh.Stake, err error) {

@@ -88,7 +88,7 @@ func (n *testNode) isComplete() bool {
 func TestLanesDeliverInOrderOverSockets(t *testing.T) {
 	var members []chain.Validator
 	hosts := p2ptest.NewHosts(t, nodeCount, func(index int, options *p2p.Options) {
-		if options.IsMesh = true; index < nodeCount-1 {
+		if index < nodeCount-1 {
 			publicKey, privateKey := chaintest.NewKey(options.Key.String())
 			p2ptest.Endorse(options, privateKey)
 			members = append(members, chain.Validator{PublicKey: publicKey, Power: 10})

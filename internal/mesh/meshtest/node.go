@@ -32,6 +32,8 @@ type NodeOptions struct {
 	UplinkRate float64
 	// DownlinkRate is in bytes per second, and zero means unlimited.
 	DownlinkRate float64
+	// ReceiveWindowBytes is what one connection brings in each round trip, as with packet loss. Zero means unlimited.
+	ReceiveWindowBytes int
 	// IsPrivate clears Self.IsPublic. IsGuarded does that too, and makes every peer the node's sentry.
 	IsPrivate, IsGuarded bool
 }
@@ -62,6 +64,8 @@ type link struct {
 	roundTrip time.Duration
 	// arrivesAt is when the last packet will have crossed the downlink.
 	arrivesAt time.Duration
+	// windowFreeAt is when the last packet will have passed the receiver's ReceiveWindowBytes.
+	windowFreeAt time.Duration
 	// packets and urgentPackets are in flight, oldest first.
 	packets, urgentPackets [][]byte
 }
@@ -188,6 +192,11 @@ func (d driver) SendPacket(to mesh.NodeID, packet []byte, isUrgent bool) {
 	if isUrgent {
 		d.urgentFreeAt = max(d.urgentFreeAt, network.now) + duration
 		inFlight, sentAt = &connection.urgentPackets, d.urgentFreeAt
+	}
+	if receiver.ReceiveWindowBytes > 0 {
+		sentAt = max(sentAt, connection.windowFreeAt) +
+			connection.roundTrip*time.Duration(len(packet))/time.Duration(receiver.ReceiveWindowBytes)
+		connection.windowFreeAt = sentAt
 	}
 	*inFlight = append(*inFlight, packet)
 	var deliver func()

@@ -28,6 +28,10 @@ func (d *Driver) ApplyCommitAge(now time.Duration, status Status, age time.Durat
 	status.SinceCommit = max(status.SinceCommit, age)
 	// The margin keeps an ordinary delay from causing refusals just before the report of a halt.
 	isOverdue := min(age-expiryMargin, now-d.gate.quorumTime) > d.halt.getTimeout() && !d.gate.isOpen(now, d.halt.interval)
-	status.IsCatchingUp = status.IsCatchingUp || isOverdue && !status.IsHalted
+	if isOverdue && !status.IsHalted {
+		// The time that the node took to fetch and apply its last block does not postpone the report of a halt.
+		status.IsHalted = now-d.lastDecisionTime > d.halt.getTimeout() && !d.isBehind(now)
+		status.IsCatchingUp, status.MayBeIsolated = !status.IsHalted, status.IsHalted
+	}
 	return status
 }

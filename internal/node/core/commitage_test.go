@@ -50,6 +50,16 @@ func TestLateBlockWithoutRecentQuorumIsNotServedAsLatest(t *testing.T) {
 	require.Equal(t, Status{SinceCommit: 6 * time.Second}, n.driver.ApplyCommitAge(n.now, n.getStatus(), 6*time.Second))
 }
 
+func TestSlowFetchOfLastBlockDoesNotPostponeHaltReport(t *testing.T) {
+	n := startConfirmedNode()
+	n.receivePrecommits()
+	n.advanceTime(3 * time.Second)
+	n.startHeightAfter(n.commitHeight)
+	n.advanceTime(3 * time.Second)
+	require.Equal(t, Status{IsHalted: true, MayBeIsolated: true, SinceCommit: 6 * time.Second},
+		n.driver.ApplyCommitAge(n.now, n.getStatus(), 6*time.Second))
+}
+
 func TestPauseAfterDecisionCountsTowardCommitAge(t *testing.T) {
 	n := startConfirmedNode()
 	for _, pauseDuration := range []time.Duration{0, 10 * time.Second} {

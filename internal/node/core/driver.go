@@ -54,6 +54,9 @@ type Driver struct {
 	isLagging bool
 	// deferredCommit is the decision that waits at the gate, or nil.
 	deferredCommit *chain.VoteGroup
+	// decisionTime is when the gate passed the decision of the current height, or zero. lastDecisionTime is that of the
+	// last block, or else when it was applied.
+	decisionTime, lastDecisionTime time.Duration
 	// newDecisionTime is when the node decided the current height together with the network, or zero.
 	newDecisionTime time.Duration
 	// blockTimeOffset is the time of the last such commit minus that of its block, or nil. It serves reports only.
@@ -71,7 +74,7 @@ type Driver struct {
 func NewDriver(now time.Duration, config Config) *Driver {
 	d := &Driver{
 		machine: consensus.NewMachine(config.Consensus), gate: newCommitGate(), halt: HaltDetector{commitTime: now},
-		haltHeight: config.HaltHeight, startTime: now, statements: statementTable{}, awaitsQuorum: true,
+		haltHeight: config.HaltHeight, startTime: now, statements: newStatementTable(), awaitsQuorum: true,
 	}
 	d.setKeys(config.Consensus.Keys)
 	return d
@@ -132,9 +135,12 @@ func (d *Driver) startHeight(event StartHeight) {
 		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.gate.takeCredit(blockDuration, d.halt.interval))
 		d.observeRecordedCommit(event.RecordedCommit, min(blockDuration, d.halt.interval))
 	}
+	if d.lastDecisionTime = d.now; d.decisionTime != 0 && state.Height == d.state.Height+1 {
+		d.lastDecisionTime = d.decisionTime
+	}
 	d.state = state
 	d.setCondition(event.Condition)
-	d.deferredCommit, d.newDecisionTime = nil, 0
+	d.deferredCommit, d.decisionTime, d.newDecisionTime = nil, 0, 0
 	d.statements.removeFormerValidators(state)
 	d.evaluateStatements()
 	d.scheduleTick()
@@ -188,7 +194,7 @@ func (d *Driver) evaluateStatements() {
 			d.newDecisionTime = d.now
 		}
 		d.emitEffect(Commit{Commit: d.deferredCommit})
-		d.deferredCommit = nil
+		d.deferredCommit, d.decisionTime = nil, d.now
 	}
 	isHalted := d.reportsHalt(d.now)
 	if isHalted != d.hasReportedHalt {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	UnknownBound int64 = -1
 	// never precedes every time. Ages that are computed from it do not overflow.
 	never time.Duration = math.MinInt64 / 2
+	// maxSummaryLists covers the current and next validator sets of two states.
+	maxSummaryLists = 4
 )
 
 // Statement is what a validator's node has signed about itself. The caller verifies the signature.
@@ -81,13 +84,39 @@ var emptySummary = statementSummary{
 }
 
 // statementTable holds the statements that were signed after the node's start.
-type statementTable map[chain.Address]statementSummary
+type statementTable struct {
+	summaries map[chain.Address]*statementSummary
+	// lists has the elements of summaries in the order of a validator set, by its hash. Each batch of statements
+	// makes several passes over them.
+	lists map[chain.Hash][]*statementSummary
+}
 
-func (t statementTable) getSummary(validator chain.Address) statementSummary {
-	if summary, found := t[validator]; found {
-		return summary
+func newStatementTable() statementTable {
+	return statementTable{map[chain.Address]*statementSummary{}, map[chain.Hash][]*statementSummary{}}
+}
+
+func (t statementTable) getSummary(validator chain.Address) *statementSummary {
+	summary := t.summaries[validator]
+	if summary == nil {
+		summary = new(emptySummary)
+		t.summaries[validator] = summary
 	}
-	return emptySummary
+	return summary
+}
+
+func (t statementTable) listSummaries(validators *chain.ValidatorSet) []*statementSummary {
+	list := t.lists[validators.Hash()]
+	if list == nil {
+		for index := range validators.Len() {
+			list = append(list, t.getSummary(validators.At(index).Address))
+		}
+		if len(t.lists) == maxSummaryLists {
+			clear(t.lists)
+		}
+		t.lists[validators.Hash()] = list
+	}
+	virtual.Charge(virtual.TableLookup, len(list))
+	return list
 }
 
 // addStatement takes a bound that was signed from confirmationTime on as read after the node's start.
@@ -105,27 +134,29 @@ func (t statementTable) addStatement(now, confirmationTime, resumeTime time.Dura
 	if statement.PrecommitBound >= 0 {
 		summary.addBound(statement, confirmationTime)
 	}
-	t[statement.Validator] = summary
 }
 
 func (t statementTable) raiseVotingTime(validator chain.Address, votingTime time.Duration) {
 	summary := t.getSummary(validator)
 	summary.lastVotingTime = max(summary.lastVotingTime, votingTime)
-	t[validator] = summary
 }
 
 func (t statementTable) removeFormerValidators(state *chain.State) {
-	maps.DeleteFunc(t, func(validator chain.Address, _ statementSummary) bool {
+	previousCount := len(t.summaries)
+	maps.DeleteFunc(t.summaries, func(validator chain.Address, _ *statementSummary) bool {
 		_, isCurrent := state.Validators.IndexOf(validator)
 		_, isNext := state.NextValidators.IndexOf(validator)
 		return !isCurrent && !isNext
 	})
+	if len(t.summaries) < previousCount {
+		clear(t.lists)
+	}
 }
 
 func (t statementTable) sumPower(validators *chain.ValidatorSet, matches func(statementSummary) bool) (power int64) {
-	for index := range validators.Len() {
-		if validator := validators.At(index); matches(t.getSummary(validator.Address)) {
-			power += validator.Power
+	for index, summary := range t.listSummaries(validators) {
+		if matches(*summary) {
+			power += validators.At(index).Power
 		}
 	}
 	return power
@@ -146,10 +177,15 @@ func (t statementTable) findThresholdTime(
 		time  time.Duration
 		power int64
 	}
-	samples := make([]sample, validators.Len())
-	for index := range samples {
-		validator := validators.At(index)
-		samples[index] = sample{getTime(t.getSummary(validator.Address)), validator.Power}
+	// Statements are dated by a few waves, so most neighbors have one time.
+	var samples []sample
+	for index, summary := range t.listSummaries(validators) {
+		added := sample{getTime(*summary), validators.At(index).Power}
+		if last := len(samples) - 1; last >= 0 && samples[last].time == added.time {
+			samples[last].power += added.power
+		} else {
+			samples = append(samples, added)
+		}
 	}
 	slices.SortFunc(samples, func(first, second sample) int { return cmp.Compare(second.time, first.time) })
 	var power int64

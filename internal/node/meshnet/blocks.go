@@ -1,8 +1,10 @@
 package meshnet
 
 import (
+	"context"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
@@ -35,16 +37,38 @@ func newBlocks(network *Network) *blocks {
 	return b
 }
 
+// GetLoad returns a recent mesh.Self.Load.
+func (b *blocks) GetLoad() float64 { return b.network.loop.GetLoad() }
+
 // GetBlockLimit returns the last value of lane.Lanes.OnBlockLimit.
 func (b *blocks) GetBlockLimit() int64 { return b.blockLimit.Load() }
-
-func (b *blocks) setState(state *chain.State, _ *chain.VoteGroup) { b.protocol.SetState(state) }
-func (b *blocks) setRound(round int32)                            { b.protocol.SetRound(round) }
-func (b *blocks) setAppliedHeight(height int64)                   { b.protocol.SetAppliedHeight(height) }
 
 // FetchBlock requests a block of the current height from peers until OnAssembledBlock delivers it.
 func (b *blocks) FetchBlock(height int64, id chain.BlockID) {
 	b.network.loop.Post(func() { b.protocol.FetchBlock(height, id) })
+}
+
+// FindHint implements catchup.Assembler, as do the next two methods.
+func (b *blocks) FindHint(height int64, id chain.BlockID) (hint []byte) {
+	b.network.loop.Call(func() { hint = b.protocol.FindHint(height, id) })
+	return hint
+}
+
+func (b *blocks) CanAssemble() (followsLanes bool) {
+	b.network.loop.Call(func() { followsLanes = !b.protocol.IsBehind() })
+	return followsLanes
+}
+
+func (b *blocks) AssembleBlock(ctx context.Context, height int64, id chain.BlockID, hint []byte) []byte {
+	result := make(chan []byte, 1)
+	b.network.loop.Post(func() { b.protocol.AssembleBlock(height, id, hint, func(encoded []byte) { result <- encoded }) })
+	select {
+	case encoded := <-result:
+		return encoded
+	case <-ctx.Done():
+	case <-time.After(recipe.AssemblyTimeout):
+	}
+	return nil
 }
 
 // PublishProposal spreads a proposal of one of this node's keys.

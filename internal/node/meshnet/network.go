@@ -42,6 +42,7 @@ type Options struct {
 // caller's stack.
 type Network struct {
 	*votes
+	*extensions
 	*blocks
 	*statements
 	*router
@@ -54,17 +55,8 @@ type Network struct {
 	directory *identity.Directory
 	// callbacks runs the calls of the Handler in order, so that the node's mutex cannot stall the loop.
 	callbacks callbackQueue
-	// listeners and state belong to the loop. state is nil before the first SetState.
-	listeners []progressListener
-	state     *chain.State
-}
-
-// progressListener follows the node's consensus, within the loop.
-type progressListener interface {
-	// setState moves to the height after state, which is higher with each call.
-	setState(state *chain.State, lastCommit *chain.VoteGroup)
-	setRound(round int32)
-	setAppliedHeight(height int64)
+	// state belongs to the loop, and is nil before the first SetState.
+	state *chain.State
 }
 
 // New registers the protocols with host, which must not be running yet.
@@ -77,10 +69,10 @@ func New(host *p2p.Host, options Options) *Network {
 	n.feeds = feed.New(n.loop.Mesh)
 	n.directory = identity.NewDirectory(n.loop.Mesh, options.State, chain.VerifyBatch)
 	n.votes = newVotes(n)
+	n.extensions = newExtensions(n)
 	n.blocks = newBlocks(n)
 	n.statements = newStatements(n)
 	n.router = newRouting(n)
-	n.listeners = []progressListener{n.votes, n.blocks, n.statements, n.router}
 	return n
 }
 
@@ -111,26 +103,27 @@ func (n *Network) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 		}
 		n.state = state
 		n.directory.SetState(state)
-		for _, listener := range n.listeners {
-			listener.setState(state, lastCommit)
-		}
+		n.votes.protocol.SetState(state, lastCommit)
+		n.extensions.setState(state, lastCommit)
+		n.blocks.protocol.SetState(state)
+		n.statements.setState(state)
+		n.router.protocol.ReadDirectory()
 	})
 }
 
 // SetRound records that consensus has entered round at the current height.
 func (n *Network) SetRound(round int32) {
 	n.loop.Post(func() {
-		for _, listener := range n.listeners {
-			listener.setRound(round)
-		}
+		n.votes.protocol.SetRound(round)
+		n.extensions.protocol.SetRound(round)
+		n.blocks.protocol.SetRound(round)
 	})
 }
 
 // SetAppliedHeight follows each applied block. Catch-up passes heights without a SetState.
 func (n *Network) SetAppliedHeight(height int64) {
 	n.loop.Post(func() {
-		for _, listener := range n.listeners {
-			listener.setAppliedHeight(height)
-		}
+		n.votes.protocol.SetAppliedHeight(height)
+		n.blocks.protocol.SetAppliedHeight(height)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/mesh/identity"
 	"github.com/haltsafe/haltsafe/internal/routing"
 )
@@ -38,10 +37,6 @@ func (r *router) runReceivers(ctx context.Context) error {
 	}
 	return tasks.Wait()
 }
-
-func (r *router) setState(*chain.State, *chain.VoteGroup) { r.protocol.ReadDirectory() }
-func (*router) setRound(int32)                            {}
-func (*router) setAppliedHeight(int64)                    {}
 
 func (r *router) deliverMessage(message routing.Message) {
 	queue, receive := &r.outsiderMessages, r.receivers[message.Topic]
@@ -88,19 +83,9 @@ func (r *router) SendMessage(message routing.Message) {
 	})
 }
 
-// RegisterTopic is RegisterReceiver for a receiver that needs only one key of the sender.
-func (r *router) RegisterTopic(topic gossip.Topic, receive func(origin chain.Address, payload []byte) error) {
-	r.RegisterReceiver(routing.Topic(topic), func(message routing.Message) error {
-		return receive(message.From, message.Payload)
-	})
-}
-
-// SendToValidator is SendMessage from the node's first key.
-func (r *router) SendToValidator(topic gossip.Topic, to chain.Address, payload []byte) {
-	r.SendMessage(routing.Message{Topic: routing.Topic(topic), To: to, Payload: payload})
-}
-
-// SendRecovery is SendToValidator for routing.RecoveryTopic.
-func (r *router) SendRecovery(to chain.Address, payload []byte) {
-	r.SendMessage(routing.Message{Topic: routing.RecoveryTopic, To: to, Payload: payload})
+// NewSender returns a function that sends payloads of topic from the node's first key.
+func (r *router) NewSender(topic routing.Topic) func(to chain.Address, payload []byte) {
+	return func(to chain.Address, payload []byte) {
+		r.SendMessage(routing.Message{Topic: topic, To: to, Payload: payload})
+	}
 }

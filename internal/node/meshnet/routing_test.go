@@ -1,7 +1,9 @@
 package meshnet
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +30,29 @@ func TestFullQueueOfOtherValidatorsDropsNoVeto(t *testing.T) {
 	require.Len(t, r.ownMessages.callbacks, 1)
 	r.deliverMessage(routing.Message{From: first, Origins: origins, IsVeto: true})
 	require.Len(t, r.ownMessages.callbacks, 2, "the vetoes of several keys are addressed to all nodes")
+}
+
+func TestBlockedReceiverOfOutsidersPayloadDelaysNoValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := chaintest.NewChain(1).State
+		validator, outsider := state.Validators.At(0).Address, chain.Address{1}
+		r := &router{
+			network:        &Network{directory: &identity.Directory{State: state}},
+			receivers:      map[routing.Topic]func(routing.Message) error{},
+			memberMessages: newCallbackQueue(), outsiderMessages: newCallbackQueue(),
+		}
+		var isDelivered atomic.Bool
+		r.RegisterReceiver(routing.RecoveryTopic, func(message routing.Message) error {
+			if message.From == outsider {
+				<-t.Context().Done()
+			}
+			isDelivered.Store(true)
+			return nil
+		})
+		go func() { _ = r.runReceivers(t.Context()) }()
+		r.deliverMessage(routing.Message{From: outsider})
+		r.deliverMessage(routing.Message{From: validator})
+		synctest.Wait()
+		require.True(t, isDelivered.Load())
+	})
 }

@@ -84,15 +84,12 @@ func (s *statements) deliverStatements(dated []core.Statement) {
 	})
 }
 
-func (s *statements) setState(state *chain.State, _ *chain.VoteGroup) {
+func (s *statements) setState(state *chain.State) {
 	if state.Height > s.network.options.State.Height {
 		s.heightStartedAt = platform.ReadBootClock()
 	}
 	s.updateReachability(true)
 }
-
-func (*statements) setRound(int32)         {}
-func (*statements) setAppliedHeight(int64) {}
 
 func (s *statements) updateReachability(isNewHeight bool) {
 	if s.network.state == nil {
@@ -130,14 +127,20 @@ func (s *statements) SetStatementDemand(isActive bool) {
 // live chain they show who is reachable, at no cost. The caller omits it for a block that may be old.
 func (s *statements) ObserveCommits(state *chain.State, lastCommit, recorded *chain.VoteGroup) {
 	// Every commit is dated alike, or the quorum that decided would outlast the other signers.
-	seenAt := platform.ReadBootClock() - state.Params.BlockInterval()
+	now, interval := platform.ReadBootClock(), state.Params.BlockInterval()
+	seenAt := now - interval
 	s.network.loop.Post(func() {
 		previous := s.network.state
 		if previous != nil && recorded != nil && previous.Height == recorded.Height {
-			s.protocol.Reachability.ObserveCommit(previous.LastValidators, recorded, seenAt)
+			signers := recorded.Signers
+			// A commit from before a halt must not revive the validators that have failed in it.
+			if s.heightStartedAt != 0 && now-s.heightStartedAt > core.GetHaltTimeout(interval) {
+				signers = s.protocol.Reachability.SelectSeen(previous.LastValidators, signers)
+			}
+			s.protocol.Reachability.ObserveSigners(previous.LastValidators, signers, seenAt)
 		}
 		if previous != nil && lastCommit != nil {
-			s.protocol.Reachability.ObserveCommit(state.LastValidators, lastCommit, seenAt)
+			s.protocol.Reachability.ObserveSigners(state.LastValidators, lastCommit.Signers, seenAt)
 		}
 	})
 }

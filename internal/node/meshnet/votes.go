@@ -24,13 +24,6 @@ func newVotes(network *Network) *votes {
 	return &votes{network, votefeed.New(network.loop.Mesh, network.feeds, voteListener{network})}
 }
 
-func (v *votes) setState(state *chain.State, lastCommit *chain.VoteGroup) {
-	v.protocol.SetState(state, lastCommit)
-}
-
-func (v *votes) setRound(round int32)          { v.protocol.SetRound(round) }
-func (v *votes) setAppliedHeight(height int64) { v.protocol.SetAppliedHeight(height) }
-
 // PublishVotes spreads this node's own votes, or a certificate read back from its signer. They are trusted.
 func (v *votes) PublishVotes(group *chain.VoteGroup) {
 	v.network.loop.Post(func() { v.protocol.PublishVotes(group) })

@@ -1,6 +1,6 @@
 // Package overlay selects a node's peers in a mesh of bounded degree: whom to dial, accept and evict. Nodes need not
 // agree on membership. It is a pure state machine: time and randomness are inputs, and dials and closures are results.
-// See journal/mesh-topology.md.
+// See journal/decisions/mesh-topology.md.
 package overlay
 
 import (

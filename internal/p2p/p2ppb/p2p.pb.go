@@ -34,13 +34,11 @@ type Hello struct {
 	Incarnation uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Absent for a private node.
 	Record *AddressRecord `protobuf:"bytes,7,opt,name=record,proto3" json:"record,omitempty"`
-	// The larger of the two sides' values multiplies the connection's keepalive intervals.
-	IntervalScale uint32 `protobuf:"varint,8,opt,name=interval_scale,json=intervalScale,proto3" json:"interval_scale,omitempty"`
 	// An encoded chain.Endorsement, for a validator's node that has no record.
 	Endorsement []byte `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// Appoints the receiver as the sender's sentry.
 	Appointment *Appointment `protobuf:"bytes,11,opt,name=appointment,proto3" json:"appointment,omitempty"`
-	// An encoded Credential. Only in a mesh.
+	// An encoded Credential.
 	Credential    []byte `protobuf:"bytes,12,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -125,13 +123,6 @@ func (x *Hello) GetRecord() *AddressRecord {
 	return nil
 }
 
-func (x *Hello) GetIntervalScale() uint32 {
-	if x != nil {
-		return x.IntervalScale
-	}
-	return 0
-}
-
 func (x *Hello) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
@@ -153,7 +144,7 @@ func (x *Hello) GetCredential() []byte {
 	return nil
 }
 
-// Credential proves the keys by whose summed power a node ranks in a mesh. It says nothing about their votes.
+// Credential proves the keys by whose summed power a node ranks. It says nothing about their votes.
 type Credential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grants        []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
@@ -324,50 +315,6 @@ func (x *Appointment) GetSignature() []byte {
 	return nil
 }
 
-type Appointments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Appointments  []*Appointment         `protobuf:"bytes,1,rep,name=appointments,proto3" json:"appointments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Appointments) Reset() {
-	*x = Appointments{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Appointments) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Appointments) ProtoMessage() {}
-
-func (x *Appointments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Appointments.ProtoReflect.Descriptor instead.
-func (*Appointments) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Appointments) GetAppointments() []*Appointment {
-	if x != nil {
-		return x.Appointments
-	}
-	return nil
-}
-
 // AddressRecord is a node's signed statement of where it listens.
 type AddressRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +332,7 @@ type AddressRecord struct {
 
 func (x *AddressRecord) Reset() {
 	*x = AddressRecord{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +344,7 @@ func (x *AddressRecord) String() string {
 func (*AddressRecord) ProtoMessage() {}
 
 func (x *AddressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +357,7 @@ func (x *AddressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressRecord.ProtoReflect.Descriptor instead.
 func (*AddressRecord) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{5}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AddressRecord) GetId() []byte {
@@ -448,7 +395,7 @@ func (x *AddressRecord) GetEndorsement() []byte {
 	return nil
 }
 
-// Referral is an address as a mesh passes it on.
+// Referral is an address as nodes pass it on.
 type Referral struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *AddressRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -460,7 +407,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +419,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +432,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{6}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Referral) GetRecord() *AddressRecord {
@@ -512,7 +459,7 @@ type Referrals struct {
 
 func (x *Referrals) Reset() {
 	*x = Referrals{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +471,7 @@ func (x *Referrals) String() string {
 func (*Referrals) ProtoMessage() {}
 
 func (x *Referrals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +484,7 @@ func (x *Referrals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referrals.ProtoReflect.Descriptor instead.
 func (*Referrals) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{7}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Referrals) GetReferrals() [][]byte {
@@ -554,19 +501,13 @@ type Control struct {
 	Ping int64 `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
 	Pong int64 `protobuf:"varint,2,opt,name=pong,proto3" json:"pong,omitempty"`
 	// Why the sender closes the connection.
-	Refusal          string            `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	ExchangeRequest  *ExchangeRequest  `protobuf:"bytes,4,opt,name=exchange_request,json=exchangeRequest,proto3" json:"exchange_request,omitempty"`
-	ExchangeResponse *ExchangeResponse `protobuf:"bytes,5,opt,name=exchange_response,json=exchangeResponse,proto3" json:"exchange_response,omitempty"`
-	// Replaces the list of the validators whose sentry the sender is.
-	Appointments *Appointments `protobuf:"bytes,6,opt,name=appointments,proto3" json:"appointments,omitempty"`
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Another running process has connected to the sender with the receiver's node key.
 	HasIdentityConflict bool `protobuf:"varint,7,opt,name=has_identity_conflict,json=hasIdentityConflict,proto3" json:"has_identity_conflict,omitempty"`
 	// With pong, the sender's own monotonic clock.
-	PongClock int64 `protobuf:"varint,8,opt,name=pong_clock,json=pongClock,proto3" json:"pong_clock,omitempty"`
-	// Asks for nodes near the receiver in the columns whose bits are set. They come as neighbors.
-	NeighborRequest uint32           `protobuf:"varint,9,opt,name=neighbor_request,json=neighborRequest,proto3" json:"neighbor_request,omitempty"`
-	Neighbors       []*AddressRecord `protobuf:"bytes,10,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
-	// The remaining fields occur only in a mesh. referrals answers exchange_request, or accompanies is_declined.
+	PongClock         int64 `protobuf:"varint,8,opt,name=pong_clock,json=pongClock,proto3" json:"pong_clock,omitempty"`
+	RequestsReferrals bool  `protobuf:"varint,15,opt,name=requests_referrals,json=requestsReferrals,proto3" json:"requests_referrals,omitempty"`
+	// Answers requests_referrals, or accompanies is_declined.
 	Referrals *Referrals `protobuf:"bytes,11,opt,name=referrals,proto3" json:"referrals,omitempty"`
 	// The sender closes the connection because it has no slot for the receiver.
 	IsDeclined bool `protobuf:"varint,12,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
@@ -579,7 +520,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +532,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +545,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{8}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Control) GetPing() int64 {
@@ -628,27 +569,6 @@ func (x *Control) GetRefusal() string {
 	return ""
 }
 
-func (x *Control) GetExchangeRequest() *ExchangeRequest {
-	if x != nil {
-		return x.ExchangeRequest
-	}
-	return nil
-}
-
-func (x *Control) GetExchangeResponse() *ExchangeResponse {
-	if x != nil {
-		return x.ExchangeResponse
-	}
-	return nil
-}
-
-func (x *Control) GetAppointments() *Appointments {
-	if x != nil {
-		return x.Appointments
-	}
-	return nil
-}
-
 func (x *Control) GetHasIdentityConflict() bool {
 	if x != nil {
 		return x.HasIdentityConflict
@@ -663,18 +583,11 @@ func (x *Control) GetPongClock() int64 {
 	return 0
 }
 
-func (x *Control) GetNeighborRequest() uint32 {
+func (x *Control) GetRequestsReferrals() bool {
 	if x != nil {
-		return x.NeighborRequest
+		return x.RequestsReferrals
 	}
-	return 0
-}
-
-func (x *Control) GetNeighbors() []*AddressRecord {
-	if x != nil {
-		return x.Neighbors
-	}
-	return nil
+	return false
 }
 
 func (x *Control) GetReferrals() *Referrals {
@@ -721,7 +634,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +646,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +659,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{9}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkReport) GetClock() int64 {
@@ -777,109 +690,13 @@ func (x *LinkReport) GetArrivalRate() int64 {
 	return 0
 }
 
-type ExchangeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The digest of the last response. A peer whose response would be the same sends none.
-	KnownDigest   uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExchangeRequest) Reset() {
-	*x = ExchangeRequest{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExchangeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExchangeRequest) ProtoMessage() {}
-
-func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
-func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ExchangeRequest) GetKnownDigest() uint64 {
-	if x != nil {
-		return x.KnownDigest
-	}
-	return 0
-}
-
-type ExchangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Records       []*AddressRecord       `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExchangeResponse) Reset() {
-	*x = ExchangeResponse{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExchangeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExchangeResponse) ProtoMessage() {}
-
-func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
-func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ExchangeResponse) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
-func (x *ExchangeResponse) GetRecords() []*AddressRecord {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
 // AddressBookFile is the stored form of the learned addresses.
 type AddressBookFile struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Records []*AddressRecord       `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	// Each is an encoded Referral. Only a mesh writes and reads them.
+	// Releases up to 0.3.0 wrote these.
+	Records []*AddressRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// Each is an encoded Referral.
 	Referrals     [][]byte `protobuf:"bytes,3,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -887,7 +704,7 @@ type AddressBookFile struct {
 
 func (x *AddressBookFile) Reset() {
 	*x = AddressBookFile{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[12]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +716,7 @@ func (x *AddressBookFile) String() string {
 func (*AddressBookFile) ProtoMessage() {}
 
 func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[12]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +729,7 @@ func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBookFile.ProtoReflect.Descriptor instead.
 func (*AddressBookFile) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{12}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddressBookFile) GetVersion() uint32 {
@@ -940,7 +757,7 @@ var File_internal_p2p_p2ppb_p2p_proto protoreflect.FileDescriptor
 
 const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\xa4\x03\n" +
+	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\x83\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmax_version\x18\x01 \x01(\rR\n" +
 	"maxVersion\x12\x1f\n" +
@@ -950,14 +767,13 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12\x18\n" +
 	"\amoniker\x18\x05 \x01(\tR\amoniker\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x123\n" +
-	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12%\n" +
-	"\x0einterval_scale\x18\b \x01(\rR\rintervalScale\x12 \n" +
+	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12 \n" +
 	"\vendorsement\x18\n" +
 	" \x01(\fR\vendorsement\x12;\n" +
 	"\vappointment\x18\v \x01(\v2\x19.haltsafe.p2p.AppointmentR\vappointment\x12\x1e\n" +
 	"\n" +
 	"credential\x18\f \x01(\fR\n" +
-	"credentialJ\x04\b\x04\x10\x05\"9\n" +
+	"credentialJ\x04\b\x04\x10\x05J\x04\b\b\x10\t\"9\n" +
 	"\n" +
 	"Credential\x12+\n" +
 	"\x06grants\x18\x01 \x03(\v2\x13.haltsafe.p2p.GrantR\x06grants\"n\n" +
@@ -968,9 +784,7 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\vAppointment\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\fR\x04node\x12 \n" +
 	"\vendorsement\x18\x02 \x01(\fR\vendorsement\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"M\n" +
-	"\fAppointments\x12=\n" +
-	"\fappointments\x18\x01 \x03(\v2\x19.haltsafe.p2p.AppointmentR\fappointments\"\x95\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x95\x01\n" +
 	"\rAddressRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
@@ -983,20 +797,15 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"credential\x18\x02 \x01(\fR\n" +
 	"credential\")\n" +
 	"\tReferrals\x12\x1c\n" +
-	"\treferrals\x18\x01 \x03(\fR\treferrals\"\xa2\x05\n" +
+	"\treferrals\x18\x01 \x03(\fR\treferrals\"\xa6\x03\n" +
 	"\aControl\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x03R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x03R\x04pong\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\x12H\n" +
-	"\x10exchange_request\x18\x04 \x01(\v2\x1d.haltsafe.p2p.ExchangeRequestR\x0fexchangeRequest\x12K\n" +
-	"\x11exchange_response\x18\x05 \x01(\v2\x1e.haltsafe.p2p.ExchangeResponseR\x10exchangeResponse\x12>\n" +
-	"\fappointments\x18\x06 \x01(\v2\x1a.haltsafe.p2p.AppointmentsR\fappointments\x122\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x122\n" +
 	"\x15has_identity_conflict\x18\a \x01(\bR\x13hasIdentityConflict\x12\x1d\n" +
 	"\n" +
-	"pong_clock\x18\b \x01(\x03R\tpongClock\x12)\n" +
-	"\x10neighbor_request\x18\t \x01(\rR\x0fneighborRequest\x129\n" +
-	"\tneighbors\x18\n" +
-	" \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\tneighbors\x125\n" +
+	"pong_clock\x18\b \x01(\x03R\tpongClock\x12-\n" +
+	"\x12requests_referrals\x18\x0f \x01(\bR\x11requestsReferrals\x125\n" +
 	"\treferrals\x18\v \x01(\v2\x17.haltsafe.p2p.ReferralsR\treferrals\x12\x1f\n" +
 	"\vis_declined\x18\f \x01(\bR\n" +
 	"isDeclined\x12#\n" +
@@ -1005,19 +814,16 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"credential\x88\x01\x01\x129\n" +
 	"\vlink_report\x18\x0e \x01(\v2\x18.haltsafe.p2p.LinkReportR\n" +
 	"linkReportB\r\n" +
-	"\v_credential\"\xa9\x01\n" +
+	"\v_credentialJ\x04\b\x04\x10\aJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\xa9\x01\n" +
 	"\n" +
 	"LinkReport\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12#\n" +
 	"\rwritten_bytes\x18\x02 \x01(\x03R\fwrittenBytes\x12*\n" +
 	"\x0earrival_offset\x18\x03 \x01(\x12H\x00R\rarrivalOffset\x88\x01\x01\x12!\n" +
 	"\farrival_rate\x18\x04 \x01(\x03R\varrivalRateB\x11\n" +
-	"\x0f_arrival_offset\"4\n" +
-	"\x0fExchangeRequest\x12!\n" +
-	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"a\n" +
-	"\x10ExchangeResponse\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\x125\n" +
-	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecords\"\x80\x01\n" +
+	"\x0f_arrival_offset\"\x80\x01\n" +
 	"\x0fAddressBookFile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecords\x12\x1c\n" +
@@ -1035,41 +841,32 @@ func file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP() []byte {
 	return file_internal_p2p_p2ppb_p2p_proto_rawDescData
 }
 
-var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_p2p_p2ppb_p2p_proto_goTypes = []any{
-	(*Hello)(nil),            // 0: haltsafe.p2p.Hello
-	(*Credential)(nil),       // 1: haltsafe.p2p.Credential
-	(*Grant)(nil),            // 2: haltsafe.p2p.Grant
-	(*Appointment)(nil),      // 3: haltsafe.p2p.Appointment
-	(*Appointments)(nil),     // 4: haltsafe.p2p.Appointments
-	(*AddressRecord)(nil),    // 5: haltsafe.p2p.AddressRecord
-	(*Referral)(nil),         // 6: haltsafe.p2p.Referral
-	(*Referrals)(nil),        // 7: haltsafe.p2p.Referrals
-	(*Control)(nil),          // 8: haltsafe.p2p.Control
-	(*LinkReport)(nil),       // 9: haltsafe.p2p.LinkReport
-	(*ExchangeRequest)(nil),  // 10: haltsafe.p2p.ExchangeRequest
-	(*ExchangeResponse)(nil), // 11: haltsafe.p2p.ExchangeResponse
-	(*AddressBookFile)(nil),  // 12: haltsafe.p2p.AddressBookFile
+	(*Hello)(nil),           // 0: haltsafe.p2p.Hello
+	(*Credential)(nil),      // 1: haltsafe.p2p.Credential
+	(*Grant)(nil),           // 2: haltsafe.p2p.Grant
+	(*Appointment)(nil),     // 3: haltsafe.p2p.Appointment
+	(*AddressRecord)(nil),   // 4: haltsafe.p2p.AddressRecord
+	(*Referral)(nil),        // 5: haltsafe.p2p.Referral
+	(*Referrals)(nil),       // 6: haltsafe.p2p.Referrals
+	(*Control)(nil),         // 7: haltsafe.p2p.Control
+	(*LinkReport)(nil),      // 8: haltsafe.p2p.LinkReport
+	(*AddressBookFile)(nil), // 9: haltsafe.p2p.AddressBookFile
 }
 var file_internal_p2p_p2ppb_p2p_proto_depIdxs = []int32{
-	5,  // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
-	3,  // 1: haltsafe.p2p.Hello.appointment:type_name -> haltsafe.p2p.Appointment
-	2,  // 2: haltsafe.p2p.Credential.grants:type_name -> haltsafe.p2p.Grant
-	3,  // 3: haltsafe.p2p.Appointments.appointments:type_name -> haltsafe.p2p.Appointment
-	5,  // 4: haltsafe.p2p.Referral.record:type_name -> haltsafe.p2p.AddressRecord
-	10, // 5: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
-	11, // 6: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
-	4,  // 7: haltsafe.p2p.Control.appointments:type_name -> haltsafe.p2p.Appointments
-	5,  // 8: haltsafe.p2p.Control.neighbors:type_name -> haltsafe.p2p.AddressRecord
-	7,  // 9: haltsafe.p2p.Control.referrals:type_name -> haltsafe.p2p.Referrals
-	9,  // 10: haltsafe.p2p.Control.link_report:type_name -> haltsafe.p2p.LinkReport
-	5,  // 11: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
-	5,  // 12: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4, // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
+	3, // 1: haltsafe.p2p.Hello.appointment:type_name -> haltsafe.p2p.Appointment
+	2, // 2: haltsafe.p2p.Credential.grants:type_name -> haltsafe.p2p.Grant
+	4, // 3: haltsafe.p2p.Referral.record:type_name -> haltsafe.p2p.AddressRecord
+	6, // 4: haltsafe.p2p.Control.referrals:type_name -> haltsafe.p2p.Referrals
+	8, // 5: haltsafe.p2p.Control.link_report:type_name -> haltsafe.p2p.LinkReport
+	4, // 6: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_p2p_p2ppb_p2p_proto_init() }
@@ -1077,15 +874,15 @@ func file_internal_p2p_p2ppb_p2p_proto_init() {
 	if File_internal_p2p_p2ppb_p2p_proto != nil {
 		return
 	}
+	file_internal_p2p_p2ppb_p2p_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_p2p_p2ppb_p2p_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_p2p_p2ppb_p2p_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_p2p_p2ppb_p2p_proto_rawDesc), len(file_internal_p2p_p2ppb_p2p_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,7 +3,6 @@ package p2ptest
 
 import (
 	"context"
-
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -69,6 +68,9 @@ func NewHosts(t testing.TB, count int, edits ...func(index int, options *p2p.Opt
 	return hosts
 }
 
+// ConnectAll is an edit function for NewHosts. It makes each host a persistent peer of the later ones.
+func ConnectAll(_ int, options *p2p.Options) { options.PersistentPeers = options.Seeds }
+
 // RunInBackground calls run on a goroutine until the test ends or the returned function is called.
 func RunInBackground(t testing.TB, run func(context.Context) error) (stop func()) {
 	t.Helper()
@@ -94,24 +96,14 @@ func Start(t testing.TB, hosts ...*p2p.Host) []func() {
 	for index, host := range hosts {
 		stops[index] = RunInBackground(t, host.Run)
 	}
-	WaitForRelays(t, hosts...)
+	WaitUntilConnected(t, hosts...)
 	return stops
 }
 
-// WaitForRelays waits until every host has the lowest IDs of hosts as its relays, and each relay
-// has every other host as a peer. hosts must be in ascending ID.
-func WaitForRelays(t testing.TB, hosts ...*p2p.Host) {
+// WaitUntilConnected waits until each of hosts has all others as peers. More than a few hosts need ConnectAll.
+func WaitUntilConnected(t testing.TB, hosts ...*p2p.Host) {
 	t.Helper()
-	var expected []p2p.ID
-	for _, host := range hosts[:min(len(hosts), p2p.MinRelayCount)] {
-		expected = append(expected, host.ID())
-	}
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		for index, host := range hosts {
-			require.Equal(collect, expected, host.Relays())
-			if index < len(expected) {
-				require.GreaterOrEqual(collect, len(host.Peers()), len(hosts)-1)
-			}
-		}
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(hosts, func(host *p2p.Host) bool { return len(host.Peers()) < len(hosts)-1 })
 	}, Timeout, 10*time.Millisecond)
 }

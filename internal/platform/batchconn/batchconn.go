@@ -11,7 +11,7 @@ import (
 // bufferBytes holds the largest peer frame with its TLS overhead.
 const bufferBytes = 132 << 10
 
-// A buffer is borrowed per batch, because a relay has a connection to every node.
+// A buffer is borrowed per batch, so that an idle connection holds none.
 var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
 
 // Conn buffers the writes between BeginBatch and EndBatch, and passes the others on.

@@ -1,6 +1,6 @@
 // Package overload lets a process tell a slow network from a lossy one. A fixed timer takes a late answer for a lost
 // one, and its retry adds to the queue that made the answer late. So the parts of a process report the queueing delays
-// that they measure, and add one common delay to their retry intervals. See journal/recovery-storms.md.
+// that they measure, and add one common delay to their retry intervals. See journal/decisions/recovery-storms.md.
 package overload
 
 import (

@@ -3,7 +3,7 @@
 // An ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs until the
 // process is idle again. For a process that sleeps between small messages, that costs about as much
 // as handling the message. A socket of package net is non-blocking, so its calls need no monitor.
-// See journal/wake-ups.md.
+// See journal/decisions/wake-ups.md.
 package rawsocket
 
 import "net"

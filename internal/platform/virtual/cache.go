@@ -3,6 +3,8 @@
 package virtual
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"hash/maphash"
 	"math/rand/v2"
 	"sync"
@@ -15,8 +17,8 @@ const (
 	// A bucket fills one cache line.
 	bucketSize  = 8
 	bucketCount = 1 << 19
-	// maxCachedResultCount covers the blocks that nodes work on at one time.
-	maxCachedResultCount = 32
+	// defaultResultCount covers the blocks that nodes work on at one time.
+	defaultResultCount = 32
 )
 
 var (
@@ -98,13 +100,13 @@ func (b *BatchVerdicts) Publish(verdicts []bool, areExact bool) {
 
 // Cache shares the latest results of a pure function between processes. The zero value is empty.
 type Cache[Value any] struct {
-	mutex   sync.Mutex
-	entries []cacheEntry[Value]
-}
+	// MaxCount bounds the results. Zero stands for defaultResultCount.
+	MaxCount int
 
-type cacheEntry[Value any] struct {
-	input    fingerprint
-	getValue func() (Value, error)
+	mutex   sync.Mutex
+	results map[fingerprint]func() (Value, error)
+	// inputs has the keys of results, oldest first.
+	inputs []fingerprint
 }
 
 // Get returns the result of compute, which depends only on inputs. The result must not be modified. Charges within
@@ -113,20 +115,31 @@ func (c *Cache[Value]) Get(compute func() (Value, error), inputs ...[]byte) (Val
 	state := getGoroutineState()
 	defer func(process *Process) { state.process = process }(state.process)
 	state.process = nil
-	return c.findOrAddEntry(computeFingerprint(inputs), compute).getValue()
+	return c.findOrAddResult(computeFingerprint(inputs), compute)()
 }
 
-func (c *Cache[Value]) findOrAddEntry(input fingerprint, compute func() (Value, error)) cacheEntry[Value] {
+func (c *Cache[Value]) findOrAddResult(input fingerprint, compute func() (Value, error)) func() (Value, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, entry := range c.entries {
-		if entry.input == input {
-			return entry
-		}
+	if known := c.results[input]; known != nil {
+		return known
 	}
-	added := cacheEntry[Value]{input, sync.OnceValues(compute)}
-	c.entries = append(c.entries[max(0, len(c.entries)+1-maxCachedResultCount):], added)
-	return added
+	if c.results == nil {
+		c.results = map[fingerprint]func() (Value, error){}
+	} else if len(c.inputs) == cmp.Or(c.MaxCount, defaultResultCount) {
+		delete(c.results, c.inputs[0])
+		c.inputs = c.inputs[1:]
+	}
+	c.results[input], c.inputs = sync.OnceValues(compute), append(c.inputs, input)
+	return c.results[input]
+}
+
+var digestCache = Cache[[sha256.Size]byte]{MaxCount: BatchResultCount}
+
+// SumSHA256 is sha256.Sum256 for kilobytes that many processes hash. The caller charges for the work.
+func SumSHA256(data []byte) [sha256.Size]byte {
+	digest, _ := digestCache.Get(func() ([sha256.Size]byte, error) { return sha256.Sum256(data), nil }, data)
+	return digest
 }
 
 // CloneReadOnly returns a copy of data that other processes may share. It must not be modified.
@@ -135,3 +148,11 @@ func CloneReadOnly(data []byte) []byte {
 	shared := unique.Make(unsafe.String(unsafe.SliceData(data), len(data))).Value()
 	return unsafe.Slice(unsafe.StringData(shared), len(shared))
 }
+
+// ShareReadOnly returns data, or an equal slice of another process. Neither may be modified afterwards.
+func ShareReadOnly(data []byte) []byte {
+	shared, _ := sharedData.Get(func() ([]byte, error) { return data, nil }, data)
+	return shared
+}
+
+var sharedData Cache[[]byte]

@@ -34,3 +34,21 @@ func TestVerifyOnceRepeatsOnlyFailedVerifications(t *testing.T) {
 		require.Equal(t, expectedCount, callCount)
 	}
 }
+
+func TestCacheEvictsOldestResultAtMaxCount(t *testing.T) {
+	cache, callCount := Cache[int]{MaxCount: 2}, 0
+	var results []int
+	for _, input := range []byte{1, 2, 1, 3, 2, 1} {
+		result, err := cache.Get(func() (int, error) { callCount++; return callCount, nil }, []byte{input})
+		require.NoError(t, err)
+		results = append(results, result)
+	}
+	require.Equal(t, []int{1, 2, 1, 3, 2, 4}, results)
+}
+
+func TestShareReadOnlyReturnsFirstEqualSlice(t *testing.T) {
+	text := rand.Text()
+	first := ShareReadOnly([]byte(text))
+	require.Same(t, &first[0], &ShareReadOnly([]byte(text))[0])
+	require.Equal(t, []byte(text+"x"), ShareReadOnly([]byte(text+"x")))
+}

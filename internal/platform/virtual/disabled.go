@@ -5,6 +5,7 @@ package virtual
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"net"
 	"runtime"
 	"time"
@@ -28,7 +29,7 @@ func GetClientDialer() func(ctx context.Context, network, address string) (net.C
 }
 
 // Cache stores nothing in a production build.
-type Cache[Value any] struct{}
+type Cache[Value any] struct{ MaxCount int }
 
 // Get calls compute.
 func (*Cache[Value]) Get(compute func() (Value, error), _ ...[]byte) (Value, error) { return compute() }
@@ -50,6 +51,12 @@ func ChargeTransfer(_, _, _ int) {}
 
 // CloneReadOnly is bytes.Clone.
 func CloneReadOnly(data []byte) []byte { return bytes.Clone(data) }
+
+// ShareReadOnly returns data in a production build.
+func ShareReadOnly(data []byte) []byte { return data }
+
+// SumSHA256 is sha256.Sum256.
+func SumSHA256(data []byte) [sha256.Size]byte { return sha256.Sum256(data) }
 
 // GetChargedTime is zero in a production build.
 func GetChargedTime() time.Duration { return 0 }

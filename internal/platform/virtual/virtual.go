@@ -10,6 +10,9 @@ import "errors"
 // ErrKilled is the result of I/O in a killed virtual process.
 var ErrKilled = errors.New("the virtual process was killed")
 
+// BatchResultCount is the Cache.MaxCount that covers the batches which the lanes retain.
+const BatchResultCount = 2048
+
 // Work is a unit for which a virtual process is charged CPU time. Each has a row in costs.go.
 type Work uint8
 
@@ -21,7 +24,7 @@ const (
 	Packet
 	SocketKilobyte
 	FileKilobyte
-	// HashedKilobyte is SHA-256, and CodedKilobyte is Reed-Solomon coding of a block with 50 data chunks.
+	// HashedKilobyte is SHA-256, and CodedKilobyte is the unit of compression.
 	HashedKilobyte
 	CodedKilobyte
 	// HashedTransaction is one transaction's hash, and MerkleLeaf its share of a block's Merkle tree.

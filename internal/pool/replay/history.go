@@ -122,12 +122,3 @@ func (h *History) SearchBlocks(hash chain.Hash, firstHeight int64) error {
 		"mempool.replay_check_height = %d in node.toml, which can let earlier transactions execute again",
 		err, gap.end-1, gap.end)
 }
-
-// SearchRecords is SearchBlocks for the heights from firstHeight to lastHeight, which the store lacks.
-func (h *History) SearchRecords(hash chain.Hash, firstHeight, lastHeight int64) error {
-	database := h.database.Load()
-	if len(database.listGaps(heightRange{firstHeight, lastHeight + 1})) > 0 {
-		return ErrMissingBlocks
-	}
-	return h.searchPrunedHashes(database, hash)
-}

@@ -8,8 +8,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )

@@ -79,8 +79,8 @@ type segmentCopy struct {
 
 // exportEntries asks only the replicas that have answered in reached.
 func (e auditExport) exportEntries(ctx context.Context, authorIndex int, reached replies) error {
-	copies, gaps := e.listCopies(ctx, authorIndex, reached)
-	previousTime := e.cursor.Time
+	copies, gaps := combineListings(e.listCopies(ctx, authorIndex, reached))
+	gaps = e.cursor.selectNewGaps(gaps, copies)
 	offsets := map[string]int64{}
 	if reached.joinErrors() != nil || len(copies) == 0 {
 		// An absent replica may have a segment that the others lack.
@@ -94,10 +94,6 @@ func (e auditExport) exportEntries(ctx context.Context, authorIndex int, reached
 	}
 	e.cursor.Offsets = offsets
 	for _, gap := range gaps {
-		if !gap.Until.IsZero() && !gap.Until.After(previousTime) {
-			continue
-		}
-		gap, _ = gap.Intersect(previousTime, time.Time{})
 		if gap.Until.After(e.cursor.Time) {
 			e.cursor.Time = gap.Until
 		}
@@ -108,11 +104,34 @@ func (e auditExport) exportEntries(ctx context.Context, authorIndex int, reached
 	return nil
 }
 
-// listCopies returns the longest copy of each segment, by name, and the gaps that all copies have.
-func (e auditExport) listCopies(
-	ctx context.Context, authorIndex int, reached replies,
-) (map[string]segmentCopy, []journal.Gap) {
-	copies, gaps := map[string]segmentCopy{}, []journal.Gap{{Cause: journal.GapUnreachable}}
+// selectNewGaps omits what earlier exports have covered. A gap that ends before the cursor is new if the segment at one
+// of its ends is, as after a clock was set back.
+func (c *ReplicaCursor) selectNewGaps(gaps []journal.Gap, copies map[string]segmentCopy) (selected []journal.Gap) {
+	isNewStart := map[int64]bool{}
+	for name := range copies {
+		if _, isExported := c.Offsets[name]; !isExported {
+			isNewStart[journal.Segment{Name: name}.GetStartTime().UnixNano()] = true
+		}
+	}
+	for _, gap := range gaps {
+		if gap.Until.IsZero() || gap.Until.After(c.Time) {
+			gap, _ = gap.Intersect(c.Time, time.Time{})
+			selected = append(selected, gap)
+		} else if isNewStart[gap.Since.UnixNano()] || isNewStart[gap.Until.UnixNano()] {
+			selected = append(selected, gap)
+		}
+	}
+	return selected
+}
+
+// auditListing is what the replica at index has of one author's record.
+type auditListing struct {
+	index int
+	journal.ReadResult
+}
+
+// listCopies returns the listings of the replicas that answer, the author's first.
+func (e auditExport) listCopies(ctx context.Context, authorIndex int, reached replies) (listings []auditListing) {
 	for offset := range reached {
 		index := (authorIndex + offset) % len(reached)
 		if reached[index].err != nil {
@@ -121,18 +140,29 @@ func (e auditExport) listCopies(
 		listContext, cancel := context.WithTimeout(ctx, auditListTimeout)
 		response, err := e.admin.callReplica(listContext, index, control.Request{Audit: &journal.Read{Replica: e.author}})
 		cancel()
-		if err == nil && response.Audit == nil && index == authorIndex {
-			gaps[0].Cause = journal.GapOldRelease
+		if err == nil && response.Audit != nil {
+			listings = append(listings, auditListing{index, *response.Audit})
+		} else if err == nil && index == authorIndex {
+			empty := journal.ReadResult{Gaps: []journal.Gap{{Cause: journal.GapOldRelease}}}
+			listings = append(listings, auditListing{index, empty})
 		}
-		if err != nil || response.Audit == nil {
-			continue
-		}
-		gaps = journal.IntersectGaps(gaps, response.Audit.Gaps)
-		for _, segment := range response.Audit.Segments {
+	}
+	return listings
+}
+
+// combineListings returns the longest copy of each segment, by name, and the gaps that all listings have.
+func combineListings(listings []auditListing) (map[string]segmentCopy, []journal.Gap) {
+	copies, gaps := map[string]segmentCopy{}, []journal.Gap{{Cause: journal.GapUnreachable}}
+	for _, listing := range listings {
+		for _, segment := range listing.Segments {
 			if longest, found := copies[segment.Name]; !found || segment.Size > longest.size {
-				copies[segment.Name] = segmentCopy{index, segment.Size}
+				copies[segment.Name] = segmentCopy{listing.index, segment.Size}
 			}
 		}
+	}
+	names := slices.Sorted(maps.Keys(copies))
+	for _, listing := range listings {
+		gaps = journal.IntersectGaps(gaps, listing.ListGapsBeside(names))
 	}
 	return copies, gaps
 }

@@ -98,7 +98,8 @@ func (r replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
 	for _, reply := range r {
 		if reply.status != nil {
 			for _, key := range reply.status.Keys {
-				statuses[key.Key.ID()] = append(statuses[key.Key.ID()], key)
+				id := key.Key.ID()
+				statuses[id] = append(statuses[id], key)
 			}
 		}
 	}

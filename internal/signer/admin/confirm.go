@@ -3,14 +3,20 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
+
+// stableFenceTimeout exceeds the quiet period, for which a node reports no halt after its start or a late commit.
+const stableFenceTimeout = 15 * time.Second
 
 // ConfirmMoved states that the former machines of one cluster will never run again, and returns the keys that have
 // waited for that. formerCluster is the abbreviated ID that the status shows. It may be empty if there is only one.
@@ -18,7 +24,7 @@ func (a *Admin) ConfirmMoved(ctx context.Context, formerCluster string) (confirm
 	if err := a.waitForMajority(ctx); err != nil {
 		return nil, err
 	}
-	all := a.sendCommands(ctx, nil, allKeys)
+	all := a.waitForStableFences(ctx)
 	if err := all.checkMajority(); err != nil {
 		return nil, err
 	}
@@ -37,6 +43,39 @@ func (a *Admin) ConfirmMoved(ctx context.Context, formerCluster string) (confirm
 		confirmed = append(confirmed, key)
 	}
 	return confirmed, a.sendStatements(ctx, commands)
+}
+
+// waitForStableFences returns the statuses of all keys once none has a transient fence, or after stableFenceTimeout.
+func (a *Admin) waitForStableFences(ctx context.Context) replies {
+	for started := time.Now(); ; {
+		elapsed, all := time.Since(started), a.sendCommands(ctx, nil, allKeys)
+		isTransient := slices.ContainsFunc(slices.Collect(maps.Values(all.groupByKey())), hasTransientFence)
+		if !isTransient || elapsed > stableFenceTimeout || !platform.Sleep(ctx, pollInterval) {
+			return all
+		}
+	}
+}
+
+// hasTransientFence reports whether a statement that is based on one key's statuses could miss a replica that needs it.
+// A replica requests the statement only while all its nodes report a halt, and ignores one about a claim that it lacks.
+func hasTransientFence(statuses []*protocol.KeyStatus) bool {
+	claims, _ := migration.FindLatest(statuses)
+	var isRequested, lacksClaim, lacksHaltReport bool
+	for _, status := range statuses {
+		if status.Fence == nil || status.Key.Stock {
+			continue
+		}
+		isCustodian := status.TakeOver || status.Migration.Handover.IsActive() ||
+			claims.Latest != nil && claims.Latest.ClusterID == status.Replica.ClusterID
+		isOutdated := status.Claims.Latest.GetSequence() < claims.Latest.GetSequence()
+		isRequested = isRequested || !isOutdated && !status.Fence.FormerClusterID.IsZero()
+		lacksClaim = lacksClaim || isOutdated
+		lacksHaltReport = lacksHaltReport || isCustodian && status.NodeCount > 0 && !status.Halted
+	}
+	if isRequested {
+		return lacksClaim
+	}
+	return lacksHaltReport
 }
 
 // findRequestedScope returns the scope of the statement about formerCluster that a replica with the latest claim needs.
@@ -61,9 +100,8 @@ func findRequestedScope(statuses []*protocol.KeyStatus, formerCluster string) (p
 
 // ConfirmLaunch states to the running replicas that the chain has no block. It covers the named keys, or all native
 // keys of the chain, and returns them.
-func (a *Admin) ConfirmLaunch(
-	ctx context.Context, chainID string, genesisHash chain.Hash, names []string,
-) ([]registry.Key, error) {
+func (a *Admin) ConfirmLaunch(ctx context.Context, genesis *chain.State, names []string) ([]registry.Key, error) {
+	chainID, genesisHash := genesis.ChainID, genesis.GenesisHash
 	if err := a.waitForMajority(ctx); err != nil {
 		return nil, err
 	}
@@ -81,11 +119,14 @@ func (a *Admin) ConfirmLaunch(
 	all := a.sendCommands(ctx, nil, selectKeys(keys...))
 	statuses := all.groupByKey()
 	statement := &protocol.ConfirmLaunch{GenesisHash: genesisHash, Members: all.listMembers()}
+	if genesis.Height > 0 {
+		statement.InitialHeight = genesis.Height + 1
+	}
 	commands := make([]protocol.Command, len(keys))
 	for index, key := range keys {
 		// Each replica checks this too, but the other two would be a majority.
 		for _, status := range statuses[key.ID()] {
-			if status.ShownHeight > 1 {
+			if status.ShownHeight > genesis.Height+1 {
 				return nil, fmt.Errorf("chain %q has already reached height %d for key %q, so nothing was confirmed: "+
 					"connect the key's nodes to their peers", chainID, status.ShownHeight, key.Name)
 			}

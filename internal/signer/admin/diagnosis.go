@@ -8,8 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -57,6 +58,15 @@ func diagnoseProblems(status Status) []Problem {
 			Severity: SeverityWarning, Remedy: "Check the route to a key-holding replica, and that this home is writable.",
 			Summary: fmt.Sprintf("the replicas have %d more keys, whose state is unknown", status.unlistedKeyCount),
 		})
+	}
+	for _, chainID := range slices.Sorted(maps.Keys(status.unconfirmedPins)) {
+		if slices.ContainsFunc(status.Keys, func(key KeyReport) bool { return key.ChainID == chainID && !key.Stock }) {
+			problems = append(problems, Problem{
+				Severity: SeverityCritical, Remedy: registry.UnconfirmedPinRemedy,
+				Summary: fmt.Sprintf("an earlier release may have changed the genesis of chain %s, so replicas of 0.4.0 "+
+					"sign nothing for it until its pin is confirmed", chainID),
+			})
+		}
 	}
 	var keyProblems []Problem
 	affectedKeys := map[Problem][]string{}
@@ -276,6 +286,10 @@ func diagnoseNodes(key KeyReport) Problem {
 		problem.Summary = "not signing; its node's requests are refused: " + key.Refusal
 		problem.Remedy = "Correct the node. If the genesis file was corrected before the launch, run " +
 			"`haltsafe signer pin --genesis FILE`."
+	case key.awaitsCurrentNode():
+		problem.Severity = SeverityWarning
+		problem.Summary = "whether it signs is unknown, because its nodes have shown neither a recent block nor a halt"
+		problem.Remedy = "Wait a few block intervals. If that persists, check the nodes with `haltsafe node status`."
 	case key.Phase == PhaseUnknown && !key.mayHaveUnseenNode:
 		problem.Severity = SeverityWarning
 		problem.Summary = "whether it signs is unknown, because no RPC shows the chain's latest commits"
@@ -292,10 +306,11 @@ func diagnoseNodes(key KeyReport) Problem {
 	case key.NodeCount == 0:
 		problem.Summary = "no node is connected"
 		problem.Remedy = "Start the node, with a current credential from `haltsafe signer credential issue`."
+	case key.minHeight == registry.UnboundedHeight: // diagnoseProblems names the chain.
 	case key.Phase == PhaseBelowMark:
 		problem.Severity = SeverityCritical
-		problem.Summary = fmt.Sprintf("not signing below height %d, because of a reset in release 0.3.0", key.minHeight)
-		problem.Remedy = "Wait for that height, or use a new key."
+		problem.Summary = fmt.Sprintf("not signing below height %d, the mark of an earlier chain or signer", key.minHeight)
+		problem.Remedy = "Wait until the nodes reach that height, or use a new key."
 	case key.Phase == PhaseIsolated:
 		problem.Summary = "not signing; its nodes see no new block, and reach under a third of the power"
 		problem.Remedy = "They are isolated, or the chain is halted. Check their peers with `haltsafe node status`."
@@ -327,6 +342,9 @@ func diagnoseAbsentNodes(keys []KeyReport) []Problem {
 	if len(names) == 0 {
 		return nil
 	}
+	// A node is listed once for each of its keys.
+	slices.Sort(names)
+	names = slices.Compact(names)
 	return []Problem{{
 		Severity: SeverityNotice, Summary: describeNames("node", names) + ": not connected", isExternal: true,
 		Remedy: "Start each node. If it is gone for good, run `haltsafe signer credential revoke` with its name.",

@@ -8,11 +8,12 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // ExportKey retires a stock key on every replica, and only then returns it with its final record.
@@ -31,9 +32,12 @@ func (a *Admin) ExportKey(
 		return KeyImport{}, err
 	}
 	if !key.Stock {
+		if err := a.GetRegistry().FindUnconfirmedPins().CheckChain(key.ChainID); err != nil {
+			return KeyImport{}, err
+		}
 		record, err := mergeRecords(a.GetRegistry().Cluster, key, a.readStatuses(ctx, key)[key.ID()])
 		// No log holds a stated former height, and a file names no genesis.
-		if minHeight := a.GetRegistry().GetMinimumHeight(key.ID()); minHeight > record.HighWaterMark.Height {
+		if minHeight := a.GetRegistry().GetMinimumHeights()[key.ID()]; minHeight > record.HighWaterMark.Height {
 			record.HighWaterMark, record.LastIssued = chain.Position{Height: minHeight}, nil
 		}
 		return KeyImport{KeySpec: KeySpec{Name: key.Name, ChainID: key.ChainID}, Record: &record}, err
@@ -117,7 +121,7 @@ func (a *Admin) exportKeys(
 	attempt := &exportAttempt{Admin: a, keys: keys, destination: destination, token: rand.Uint64() | 1}
 	attempt.abandonedHeight = abandonedHeight
 	if abandonedHeight > 0 {
-		reports, _ := a.inspectChain(ctx, keys[0].ChainID)
+		reports, _ := a.inspectChain(ctx, keys[0].ChainID, nil)
 		for _, report := range reports {
 			attempt.shownHeight = max(attempt.shownHeight, report.Height)
 		}
@@ -172,7 +176,7 @@ func (e *exportAttempt) retireKeys(ctx context.Context) error {
 	commands := make([]protocol.Command, len(e.keys))
 	for index, key := range e.keys {
 		commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
-		commands[index].SurrenderToken = e.token
+		commands[index].LeaseReleaseToken = e.token
 	}
 	all := e.sendCommands(ctx, commands, selectKeys(e.keys...))
 	if err := all.joinErrors(); err != nil {
@@ -180,11 +184,11 @@ func (e *exportAttempt) retireKeys(ctx context.Context) error {
 	}
 	e.transfers = map[protocol.KeyID]*lease.Transfer{}
 	for id, statuses := range all.groupByKey() {
-		surrenders := make([]*lease.Surrender, len(all))
+		leaseReleases := make([]*lease.LeaseRelease, len(all))
 		for _, status := range statuses {
-			surrenders[status.Replica.Index] = status.Lease.Surrender
+			leaseReleases[status.Replica.Index] = status.Lease.GetLeaseRelease()
 		}
-		e.transfers[id] = lease.CombineSurrenders(e.token, surrenders)
+		e.transfers[id] = lease.CombineLeaseReleases(e.token, leaseReleases)
 	}
 	for _, isFinalWrite := range []bool{false, true} {
 		exports, err := e.readExports(ctx)
@@ -261,11 +265,10 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 	for _, slot := range logs.ListRecentSlots(record.HighWaterMark.Height) {
 		vote, found := logs.ChooseVote(slot)
 		// The destination takes every carried vote as issued.
-		isWithheld := found && isUnissuedAgainstLock(vote, record.Lock)
+		isWithheld := found && safety.IsUnissuedAgainstLock(vote, record.Lock)
 		switch {
 		case slot != record.HighWaterMark:
-			isLate := vote.Ballot != lease.BallotIssued && lease.LocksPrevoteUpTo(vote.Message, record.HighWaterMark)
-			if found && !isWithheld && !isLate {
+			if found && safety.MayExportEarlierVote(vote, record.ProtectionState) {
 				export.EarlierVotes = append(export.EarlierVotes, vote.Message)
 			}
 		case isWithheld && (e.shownHeight >= slot.Height || !mayNeedVote(statuses, slot.Height)):
@@ -281,12 +284,6 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 		}
 	}
 	return export, nil
-}
-
-// isUnissuedAgainstLock also applies a lock of a later round, which may have replaced an earlier one.
-func isUnissuedAgainstLock(vote lease.Vote, lock protocol.Lock) bool {
-	return vote.Ballot != lease.BallotIssued && vote.Step == chain.StepPrevote &&
-		lock.Height == vote.Height && vote.Round > 0 && !lock.MatchesBlock(vote.Block.Hash)
 }
 
 func newExportedToFileError(key registry.Key) error {
@@ -348,8 +345,7 @@ func hasCompleteRecord(key registry.Key, status *protocol.KeyStatus) bool {
 }
 
 func collectLogs(cluster registry.Cluster, statuses []*protocol.KeyStatus) lease.Logs {
-	hasWitness := slices.ContainsFunc(cluster.Members, func(member registry.Member) bool { return member.Witness })
-	logs := lease.Logs{ReplicaCount: statuses[0].Replica.Count, HasOnlyKeyHolders: !hasWitness}
+	logs := lease.Logs{ReplicaCount: statuses[0].Replica.Count, HasOnlyKeyHolders: !hasWitness(cluster)}
 	for _, status := range statuses {
 		logs.Summaries = append(logs.Summaries, status.Lease.Log)
 	}

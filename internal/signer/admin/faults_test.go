@@ -312,6 +312,9 @@ func (f *faultCase) repeatCommands(results []error, olderPath string) {
 // A success is enforced by every replica. A failure names the faulty one, and a repetition after the repair succeeds.
 // Neither costs another key, a working credential or the administrator's access.
 func TestEveryCommandKeepsItsRulesUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about a minute on two cores")
+	}
 	preparations := listKeyCommands()
 	maps.Copy(preparations, listChainCommands())
 	maps.Copy(preparations, listCredentialCommands())

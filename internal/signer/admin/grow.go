@@ -198,8 +198,15 @@ func (a *Admin) planGrowth(ctx context.Context, specs []ReplicaSpec) (registry.C
 	first.Members = current.Members[:1]
 	grown, err := addMembers(first, specs)
 	switch {
-	case err != nil || len(current.Members) < len(grown.Members):
+	case err != nil:
 		return grown, err
+	case len(current.Members) < len(grown.Members):
+		for _, key := range a.GetRegistry().ListKeys() {
+			if err := checkStockKeyAllowed(grown, key); err != nil && key.Export == nil {
+				return current, err
+			}
+		}
+		return grown, nil
 	case len(specs) > 0 && slices.Equal(current.Members, grown.Members):
 		return current, nil
 	}

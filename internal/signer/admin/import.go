@@ -7,10 +7,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // KeyImport is a key that another signer has held.
@@ -98,9 +98,18 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 		switch owner, taken := owners[key.Name]; {
 		case !key.Stock && !imported.PrivateKey.HasSeed():
 			return nil, nil, fmt.Errorf("key %q was combined from shards, and can sign only with --stock", key.Name)
+		case key.Stock && imported.Record != nil && !imported.Record.GenesisHash.IsZero():
+			return nil, nil, fmt.Errorf("the record of key %q names genesis hash %v of a Haltsafe chain, which --stock "+
+				"would ignore", key.Name, imported.Record.GenesisHash)
+		case key.Stock && found && !existing.Stock && !current.TrustRoots[key.ChainID].GenesisHash.IsZero():
+			return nil, nil, fmt.Errorf("key %q may have signed for the Haltsafe chain %q, whose genesis --stock would ignore",
+				key.Name, key.ChainID)
 		case taken && owner != key.ID():
 			return nil, nil, fmt.Errorf("cluster %q already has another key called %q", current.Cluster.Name, key.Name)
 		case !found || existing.Removed:
+			if err := checkStockKeyAllowed(current.Cluster, key); err != nil {
+				return nil, nil, err
+			}
 			key.Export = existing.Export
 			next.setKey(current, key)
 		case existing.Name != key.Name || existing.ToProtocol() != key.ToProtocol():
@@ -113,6 +122,9 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 			)
 		default:
 			key = existing
+		}
+		if err := checkImportedMark(current, imported); err != nil {
+			return nil, nil, err
 		}
 		if record := imported.Record; record != nil && !key.Stock {
 			// The hash alone verifies nothing, but it excludes a later pin of another genesis.

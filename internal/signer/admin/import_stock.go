@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // stockArrival is the import of a stock key, with the key's registry entry as the command has found it.
@@ -41,10 +43,7 @@ func (a *Admin) planStockArrivals(
 ) error {
 	a.planUnrecordedReturns(ctx, next, arrivals, awaitsHistory)
 	current, needsEveryReplica, needsUpgrade := a.GetRegistry(), false, false
-	isChainWatched := map[string]bool{}
-	for id := range current.FindWatchedKeys() {
-		isChainWatched[current.Keys[id].ChainID] = true
-	}
+	sourceRoots := map[string]chainwatch.TrustRoot{}
 	for index := range arrivals {
 		arrival, key := &arrivals[index], arrivals[index].key
 		if arrival.source != nil && arrival.source.Cluster.ID == current.Cluster.ID {
@@ -53,6 +52,10 @@ func (a *Admin) planStockArrivals(
 		isRecovery := !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
 		isArriving := !key.Activated || isRecovery
 		needsEveryReplica, needsUpgrade = needsEveryReplica || isArriving, needsUpgrade || isRecovery
+		// Only the logs get the mark, and after a reset no trust root covers it. A pending floor allows no claim at all.
+		if record := arrival.Record; record != nil && arrival.source == nil && !current.ClaimFloors[key.ID()].IsPending {
+			next.raiseClaimFloor(current, key.ID(), lease.NewClaimFloor(record.HighWaterMark.Height))
+		}
 		if !isArriving || arrival.isRepetition || arrival.source == nil {
 			continue
 		}
@@ -66,12 +69,10 @@ func (a *Admin) planStockArrivals(
 			next.setStopHeight(current, key.ID(), stop)
 			needsUpgrade = true
 		}
-		root, ownRoot := arrival.source.StockRoots[key.ChainID], current.StockRoots[key.ChainID]
-		// A root that other keys rely on stays.
-		if len(root.Validators) > 0 && (len(ownRoot.Validators) == 0 || !isChainWatched[key.ChainID]) {
-			root.Revision = ownRoot.Revision + 1
-			next.StockRoots[key.ChainID] = root
-		}
+		sourceRoots[key.ChainID] = arrival.source.StockRoots[key.ChainID]
+	}
+	if err := a.planStockRoots(ctx, next, arrivals, sourceRoots); err != nil {
+		return err
 	}
 	if !needsEveryReplica {
 		return nil
@@ -132,7 +133,11 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 	var commands []protocol.Command
 	before := a.sendCommands(ctx, nil, selectKeys(keys...))
 	statuses := before.groupByKey()
+	isUpgraded := a.checkUpgraded(before, "") == nil
 	for _, arrival := range arrivals {
+		if arrival.transfer != nil && arrival.transfer.Terms.IsNonIncumbentHolder() && !isUpgraded {
+			arrival.transfer = nil
+		}
 		commands = append(commands, arrival.listCommands(before.listMembers(), statuses[arrival.key.ID()])...)
 		commands[len(commands)-1].IsRecovery = arrival.isRecovery(a.GetRegistry().Cluster.ID)
 	}

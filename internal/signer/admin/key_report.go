@@ -80,15 +80,15 @@ type KeyReport struct {
 	isInactive bool
 	// isVoting means that the key's recent signatures, or its stock chain's commits, follow the chain's height.
 	isVoting bool
-	// mayHaveUnseenNode and lacksChainView are the two reasons for PhaseUnknown.
-	mayHaveUnseenNode, lacksChainView bool
+	// mayHaveUnseenNode, lacksChainView (of a stock key) and lacksCurrentNode are the reasons for PhaseUnknown.
+	mayHaveUnseenNode, lacksChainView, lacksCurrentNode bool
 	// isVoteMissing means that a stock node lacks a vote for which the chain may be waiting.
 	isVoteMissing bool
 	// mayHaveSpare is SpareReplicaCount > 0 if every node of unknown height is current.
 	mayHaveSpare bool
 	// laggingReplicas hold the key, and have only Haltsafe nodes that are behind.
 	laggingReplicas []string
-	// minHeight is the first height that a stated former height leaves open, or zero once the chain has reached it.
+	// minHeight is the first height that the registry leaves open, or zero once the chain has reached it.
 	minHeight int64
 	// awaitingReplicas have a new or restored log, and have not heard both peers since.
 	awaitingReplicas []string
@@ -106,10 +106,9 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	for _, status := range statuses {
 		report.ProtectionState = report.Merge(status.ProtectionState)
 	}
-	for position, status := range statuses {
-		member := cluster.Members[status.Replica.Index]
+	for position, received := range statuses {
+		status, member := *received, cluster.Members[received.Replica.Index]
 		// A replica knows only its own mark, and one of release 0.3.0 does not check it.
-		status = new(*status)
 		status.ReplaceStaleCustodyFence(report.HighWaterMark.Height)
 		if position == 0 || status.State < report.State {
 			report.State = status.State
@@ -199,8 +198,11 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	return report
 }
 
+// applyMinimumHeight compares minHeight with the verified height, since KeyStatus.Height is never below the mark.
 func (r *KeyReport) applyMinimumHeight(minHeight int64, statuses []*protocol.KeyStatus) {
-	hasReached := func(status *protocol.KeyStatus) bool { return status.Height >= minHeight }
+	hasReached := func(status *protocol.KeyStatus) bool {
+		return status.ProvenHeight >= minHeight || status.HighWaterMark.Height > minHeight
+	}
 	if r.CanSign && !slices.ContainsFunc(statuses, hasReached) {
 		r.minHeight = minHeight
 	}
@@ -280,13 +282,13 @@ func (r KeyReport) describeFence() string {
 // whether it votes.
 func (r *KeyReport) applyActivity(all replies, isWatched bool) {
 	latest := control.KeyActivity{SignatureAge: math.MaxInt64, RefusalAge: refusalLifetime}
-	uptime := time.Duration(math.MaxInt64)
+	id, uptime := r.ID(), time.Duration(math.MaxInt64)
 	for _, reply := range all {
 		if reply.status == nil {
 			continue
 		}
 		uptime = min(uptime, reply.status.Uptime)
-		activity, found := reply.status.Activity[r.ID()]
+		activity, found := reply.status.Activity[id]
 		if !found {
 			continue
 		}

@@ -47,6 +47,9 @@ func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.K
 					return fmt.Errorf("draw key %q: %w", spec.Name, err)
 				}
 				key = spec.newKey(chain.PublicKey(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:]))
+				if err := checkStockKeyAllowed(current.Cluster, key); err != nil {
+					return err
+				}
 				key.Activated = true
 				key.Generating = true
 				next.setKey(current, key)

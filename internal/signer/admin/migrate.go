@@ -102,7 +102,7 @@ func copyKeys(
 	defer unlockTarget()
 	target.synchronize(ctx, noKeys)
 	roots := target.newChange()
-	if err := roots.copyPins(source.GetRegistry(), target.GetRegistry(), keys, isSourceRunning); err != nil {
+	if err := roots.copyPins(source.GetRegistry(), target.GetRegistry(), keys); err != nil {
 		return nil, err
 	}
 	if err := target.mergeChange(roots); err != nil {

@@ -19,7 +19,7 @@ import (
 )
 
 // The keys of a migration mostly wait for the same blocks, so a poll reads only sampleKeyCount of them. All are read
-// when one of those can advance, and after maxSampledPollCount polls. See journal/large-migration.md.
+// when one of those can advance, and after maxSampledPollCount polls. See journal/decisions/large-migration.md.
 const (
 	sampleKeyCount      = 16
 	maxSampledPollCount = 30
@@ -107,12 +107,12 @@ func describeAbsentReplicas(cluster registry.Cluster, statuses []*protocol.KeySt
 	return description
 }
 
-// readMigrationStatuses is readStatuses with the attachments of every retirement.
+// readMigrationStatuses is readStatuses with the chain data of every retirement.
 func (a *Admin) readMigrationStatuses(
 	ctx context.Context, keys []registry.Key,
 ) map[protocol.KeyID][]*protocol.KeyStatus {
 	all := a.sendCommands(ctx, nil, selectKeys(keys...))
-	if len(keys) <= protocol.MaxKeysWithAttachments {
+	if len(keys) <= protocol.MaxKeysWithChainData {
 		return all.groupByKey()
 	}
 	return a.callEach(func(index int) (control.Response, error) {
@@ -127,7 +127,7 @@ func (a *Admin) readMigrationStatuses(
 				complete.Keys = append(complete.Keys, status)
 			}
 		}
-		for selection := range slices.Chunk(incomplete, protocol.MaxKeysWithAttachments) {
+		for selection := range slices.Chunk(incomplete, protocol.MaxKeysWithChainData) {
 			response, err := a.callReplica(ctx, index, control.Request{Status: true, StatusKeys: selection})
 			if response.Status == nil {
 				return response, err
@@ -214,7 +214,7 @@ func (a *Admin) sendOrders(ctx context.Context, orders []migration.ReplicaComman
 				small = append(small, order.Command)
 			}
 		}
-		batches := slices.Collect(slices.Chunk(large, protocol.MaxKeysWithAttachments))
+		batches := slices.Collect(slices.Chunk(large, protocol.MaxKeysWithChainData))
 		if len(small) > 0 {
 			batches = slices.Insert(batches, 0, small)
 		}

@@ -87,14 +87,16 @@ func (a *Admin) ListMigratingNodes(
 				"--credentials and run `haltsafe signer credential issue`", node.name, node.keys[0].Name, node.keys[1].Name)
 		}
 	}
-	return append(nodes, target.listRetainedKeys(ctx, groups, held)...), omitted, nil
+	retained, err := target.listRetainedKeys(ctx, groups, held)
+	return append(nodes, retained...), omitted, err
 }
 
-// listRetainedKeys returns the keys of the nodes' latest credentials that are in use: the credential is connected, or
-// one of sourceSubjects, by node name, has both this key and one that moves.
+// listRetainedKeys returns the keys of the nodes' latest credentials that one credential has together with a key that
+// moves: one of sourceSubjects, by node name, or a connected one. A name alone does not identify a node, so any other
+// connected credential with that name is an error.
 func (a *Admin) listRetainedKeys(
 	ctx context.Context, nodes []nodeKeys, sourceSubjects map[string][]pki.Subject,
-) (retained []NodeSpec) {
+) (retained []NodeSpec, err error) {
 	contents := a.GetRegistry()
 	latest, byName := listLatestNodeNames(contents), map[string]nodeKeys{}
 	for _, node := range nodes {
@@ -104,15 +106,27 @@ func (a *Admin) listRetainedKeys(
 	for _, key := range contents.ListKeys() {
 		for _, name := range latest[key.ID()] {
 			node, isMigrating := byName[name]
-			hasBoth := func(subject pki.Subject) bool { return key.IsUsableBy(subject) && node.keys[0].IsUsableBy(subject) }
+			isMoving := func(other registry.Key) bool { return other.ID() == key.ID() }
+			if !isMigrating || key.ChainID != node.keys[0].ChainID || slices.ContainsFunc(node.keys, isMoving) {
+				continue
+			}
+			hasBoth := func(subject pki.Subject) bool {
+				return key.IsUsableBy(subject) &&
+					slices.ContainsFunc(node.keys, func(moving registry.Key) bool { return moving.IsUsableBy(subject) })
+			}
 			isNode := func(link control.Link) bool { return link.Name == name && key.IsUsableBy(link.Subject) }
-			if isMigrating && key.ChainID == node.keys[0].ChainID &&
-				(slices.ContainsFunc(sourceSubjects[name], hasBoth) || slices.ContainsFunc(listLinks(), isNode)) {
+			isSameNode := func(link control.Link) bool { return link.Name == name && hasBoth(link.Subject) }
+			switch {
+			case slices.ContainsFunc(sourceSubjects[name], hasBoth), slices.ContainsFunc(listLinks(), isSameNode):
 				retained = append(retained, NodeSpec{name, key.Name})
+			case slices.ContainsFunc(listLinks(), isNode):
+				return nil, fmt.Errorf("a node %q uses key %q of cluster %q, and may not be the node of key %q: leave out "+
+					"--credentials, and run `haltsafe signer credential issue` there, with --add if it is the same node, or "+
+					"else with another name", name, key.Name, contents.Cluster.Name, node.keys[0].Name)
 			}
 		}
 	}
-	return retained
+	return retained, nil
 }
 
 // newLinkLister returns a function that reads the connected nodes at its first call.

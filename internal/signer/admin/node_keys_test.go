@@ -39,3 +39,17 @@ func TestMigratingNodeKeepsItsKeysInTheTargetAndNamesAreNotMerged(t *testing.T) 
 	_, _, err = source.admin.ListMigratingNodes(t.Context(), target.admin, []registry.Key{moving, other})
 	require.ErrorContains(t, err, `node "node" has credentials for keys "moving" and "other"`)
 }
+
+func TestMigrationRefusesAnotherConnectedNodeWithItsName(t *testing.T) {
+	t.Parallel()
+	source, target := initTestCluster(t), startTestCluster(t)
+	moving := source.generateKey("moving")
+	source.issueCredential("node", "moving")
+	target.generateKey("foreign")
+	require.NoError(t, target.connectNode(t.Context(), target.issueCredential("node", "foreign"), adminHost, "a"))
+	target.waitUntil("the node is connected", func() bool {
+		return len(target.admin.GetStatus(t.Context()).listNodeLinks()) > 0
+	})
+	_, _, err := source.admin.ListMigratingNodes(t.Context(), target.admin, []registry.Key{moving})
+	require.ErrorContains(t, err, `a node "node" uses key "foreign"`)
+}

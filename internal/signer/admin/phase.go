@@ -50,6 +50,7 @@ func decidePhase(key KeyReport) Phase {
 		{PhaseUnknown, key.lacksChainView},
 		{PhaseVoteMissing, key.isVoteMissing},
 		{PhaseHalted, key.Halted || key.LockWait != nil},
+		{PhaseUnknown, key.isVoting && key.lacksCurrentNode},
 		{PhaseSigning, key.isVoting},
 	} {
 		if row.holds {
@@ -88,6 +89,11 @@ func (r KeyReport) isFailing() bool {
 
 // isFencedEverywhere reports whether the key is in service, and no replica can sign for it.
 func (r KeyReport) isFencedEverywhere() bool { return r.isExpected() && !r.CanSign }
+
+// awaitsCurrentNode reports whether the phase is unknown only until a node shows whether the chain is live.
+func (r KeyReport) awaitsCurrentNode() bool {
+	return r.Phase == PhaseUnknown && r.lacksCurrentNode && !r.mayHaveUnseenNode
+}
 
 // isExpected reports whether the key should be able to sign here, now or when its chain resumes.
 func (r KeyReport) isExpected() bool {

@@ -9,10 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 func formatScreen(status Status) string {
@@ -95,6 +96,23 @@ func TestNativeStandbyMustBeCurrentToCountAsSpare(t *testing.T) {
 		require.Equal(t, state == protocol.NodeCurrent, status.SurvivesFailure)
 		require.Contains(t, formatScreen(status), expected)
 	}
+}
+
+func TestNativeKeyNeedsCurrentNodeToCountAsSigning(t *testing.T) {
+	contents, all := newHealthyCluster(1)
+	all[0].status.ControlVersion = control.Version
+	require.True(t, newStatus(contents, all).Ready, "a key holder of release 0.3.0 reports no node state")
+
+	all[1].status.ControlVersion = control.Version
+	status := newStatus(contents, all)
+	require.Regexp(t, "(?s)^0 of 1 keys signing.*UNKNOWN.*neither a recent block nor a halt", formatScreen(status))
+	require.True(t, status.ReplicasReady)
+
+	all[1].status.Keys[0].NodeState = protocol.NodeCurrent
+	require.True(t, newStatus(contents, all).Ready)
+
+	all[1].status.Keys[0].NodeReportsHalt = new(true)
+	require.Equal(t, VerdictUnknown, newStatus(contents, all).Verdict, "only one replica has the report of the halt")
 }
 
 func TestFailedWriteIsReportedUntilOneSucceeds(t *testing.T) {
@@ -185,7 +203,7 @@ func TestPhaseAgreesWithProblemsAndGlossary(t *testing.T) {
 	inputs := []*bool{
 		&key.Leaving, &key.isAboutToArrive, &key.Moved, &key.CanSign, &key.mayHaveUnseenNode, &key.awaitsStake,
 		&key.isSpare, &key.Stock, &key.isInactive, &key.MayBeIsolated, &key.lacksChainView, &key.isVoteMissing,
-		&key.Halted, &key.isVoting, &key.isStopPlanned,
+		&key.Halted, &key.isVoting, &key.isStopPlanned, &key.lacksCurrentNode,
 		&hasNode, &hasMark, &hasRefusal, &hasMinHeight,
 	}
 	phases, counts, refusals := map[Phase]bool{}, map[bool]int64{true: 1}, map[bool]string{true: "refused"}

@@ -12,12 +12,16 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// PinOptions are the operator's statements about a pin of another genesis.
+// PinOptions describe a pin, and hold the operator's statements about one of another genesis.
 type PinOptions struct {
 	// MayStopSigning allows the restart of replicas that sign for another chain.
 	MayStopSigning bool
 	// WasNeverLaunched states that the genesis which the pin replaces has never had a block.
 	WasNeverLaunched bool
+	// HasLatestHomes is the statement of registry.UnconfirmedPinRemedy.
+	HasLatestHomes bool
+	// InitialHeight is that of the genesis file, or zero for 1.
+	InitialHeight int64
 }
 
 // PinTrustRoot makes the replicas verify chainID from root. The genesis hash of an earlier pin changes only as
@@ -28,7 +32,10 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 		if err != nil {
 			return err
 		}
-		if err := next.planPin(records, root, options); err != nil {
+		if options.InitialHeight > 1 && current.TrustRoots[chainID].GenesisHash != root.GenesisHash {
+			err = records.checkFirstPin(root.Height)
+		}
+		if err := cmp.Or(next.planPin(records, root, options), err); err != nil {
 			return err
 		}
 		if existing, found := current.TrustRoots[chainID]; found && existing.IsReplacedBy(root) && !options.MayStopSigning {
@@ -57,6 +64,7 @@ func (a *Admin) readChainRecords(
 func (c *change) planPin(records chainRecords, root proof.TrustRoot, options PinOptions) error {
 	existing, found := records.contents.TrustRoots[records.chainID]
 	pinned := registry.TrustRoot{Revision: existing.Revision, TrustRoot: root}
+	unconfirmedErr := records.contents.FindUnconfirmedPins().CheckChain(records.chainID)
 	var err error
 	switch {
 	case !found || existing.GenesisHash == root.GenesisHash:
@@ -64,7 +72,9 @@ func (c *change) planPin(records chainRecords, root proof.TrustRoot, options Pin
 		if pinned.AllowsReset = existing.AllowsReset; !pinned.AllowsReset {
 			err = records.checkReplicasAccept(root.GenesisHash)
 		}
-		err = cmp.Or(err, records.checkResetIsComplete(root.GenesisHash))
+		if unconfirmedErr != nil {
+			err = cmp.Or(err, records.checkResetIsComplete(root.GenesisHash))
+		}
 	case records.isRetainedGenesis(root.GenesisHash):
 	default:
 		err = records.checkCorrection(root.GenesisHash, options)
@@ -75,12 +85,29 @@ func (c *change) planPin(records chainRecords, root proof.TrustRoot, options Pin
 			}
 		}
 	}
-	hasReset := func(key registry.Key) bool { return !records.contents.GetFormerGenesisHash(key).IsZero() }
-	if existing.Revision == 0 || !reflect.DeepEqual(existing, pinned) || slices.ContainsFunc(records.keys, hasReset) {
+	if unconfirmedErr != nil {
+		if !options.HasLatestHomes {
+			return cmp.Or(err, unconfirmedErr)
+		}
+		pinned.Revision = max(pinned.Revision, registry.FirstConfirmedRevision)
+		c.addMarksAboveChain(records)
+	}
+	if existing.Revision == 0 || !reflect.DeepEqual(existing, pinned) || unconfirmedErr != nil {
 		pinned.Revision++
 		c.TrustRoots[records.chainID] = pinned
 	}
 	return err
+}
+
+// addMarksAboveChain puts into the change what release 0.2.0 left only in the logs. Claims cover the lower marks.
+func (c *change) addMarksAboveChain(records chainRecords) {
+	for id, statuses := range records.statuses {
+		for _, status := range statuses {
+			if status.GetMarkAbove(status.ProvenHeight).Height > 0 {
+				c.Marks[id] = registry.Mark{ProtectionState: c.Marks[id].Merge(status.WithoutLock())}
+			}
+		}
+	}
 }
 
 // checkOtherChainsAreIdle returns an error if the restart of all replicas would stop a key of another chain.

@@ -120,13 +120,13 @@ func (r chainRecords) checkReplicasAccept(genesisHash chain.Hash) error {
 	return nil
 }
 
-// checkResetIsComplete returns nil if a majority has followed each registry.Reset, which the next pin discards.
+// checkResetIsComplete returns nil if a majority has followed an unconfirmed pin, so that its marks are final.
 func (r chainRecords) checkResetIsComplete(genesisHash chain.Hash) error {
 	hasFollowed := func(status *protocol.KeyStatus) bool { return status.GenesisHash == genesisHash }
 	for _, key := range r.keys {
-		if !r.contents.GetFormerGenesisHash(key).IsZero() && !r.matchesMajority(key, hasFollowed) {
-			return fmt.Errorf("release 0.3.0 changed the genesis of key %q, and no running majority shows that it has "+
-				"followed, so nothing was changed: start the replicas, and repeat the command", key.Name)
+		if !r.matchesMajority(key, hasFollowed) {
+			return fmt.Errorf("an earlier release may have changed the genesis of key %q, and no running majority shows "+
+				"that it has followed, so nothing was changed: start the replicas, and repeat the command", key.Name)
 		}
 	}
 	return nil

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // foreignClaimTimeout is how long a node may show the claim of a third cluster, and so catch up, before a recovery

@@ -3,6 +3,7 @@ package admin
 import (
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -22,6 +23,13 @@ func (r *KeyReport) applyNodeStates(states map[int]protocol.NodeState) {
 
 // applyNativeNodes takes, for each connected node of the key, the indexes of the key holders that it reaches.
 func (r *KeyReport) applyNativeNodes(replicas []ReplicaReport, statuses []*protocol.KeyStatus, routes [][]int) {
+	// A key holder of release 0.3.0 reports no state, and may be the one that the nodes ask. A node that reports a halt
+	// is no evidence of a live chain, even if that report has not reached the other replicas.
+	r.lacksCurrentNode = r.hasEveryKeyHolder && !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		replica := replicas[status.Replica.Index]
+		isLive := status.NodeState == protocol.NodeCurrent && !status.ShowsHalt()
+		return !replica.Witness && (isLive || replica.ControlVersion < control.Version)
+	})
 	states := map[int]protocol.NodeState{}
 	for _, status := range statuses {
 		index := status.Replica.Index

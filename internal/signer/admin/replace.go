@@ -190,8 +190,10 @@ func (s Status) checkOtherReplicas(lostIndex int, lostIndexes []int) error {
 		switch {
 		case index == lostIndex:
 			continue
-		case !replica.Reachable || slices.Contains(lostIndexes, index):
+		case !replica.Reachable:
 			return fmt.Errorf("replica %s is unavailable", replica.Name)
+		case slices.Contains(lostIndexes, index):
+			return fmt.Errorf("replica %s is selected too", replica.Name)
 		case replica.isStalled():
 			return fmt.Errorf("replica %s is waiting for its disk", replica.Name)
 		}

@@ -12,11 +12,11 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 const (
@@ -55,7 +55,7 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 		return result, err
 	}
 	if spec.TrustRPC {
-		if err := a.trustRPC(ctx, spec, keys); err != nil || spec.Height == nil {
+		if err := a.trustRPC(ctx, spec); err != nil || spec.Height == nil {
 			return result, err
 		}
 	}
@@ -75,12 +75,11 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 	return a.resumeHaltedKeys(ctx, spec, keys)
 }
 
-// trustRPC discards the chain's trust root, and lowers the claim floors that a reset chain has left above the RPCs'
-// height. A lower or pending floor stays: its lease may be on this chain, whose validators have only changed.
-func (a *Admin) trustRPC(ctx context.Context, spec ResumeSpec, keys []registry.Key) error {
+// trustRPC discards the validators of the chain's trust root. Its block stays, and so do the claim floors.
+func (a *Admin) trustRPC(ctx context.Context, spec ResumeSpec) error {
 	chainID := spec.ChainID
-	reports, _ := a.inspectChain(ctx, chainID)
 	if spec.Height != nil {
+		reports, _ := a.inspectChain(ctx, chainID, nil)
 		if _, err := chainwatch.CheckHalt(reports, *spec.Height); err != nil {
 			return err
 		}
@@ -88,18 +87,9 @@ func (a *Admin) trustRPC(ctx context.Context, spec ResumeSpec, keys []registry.K
 			return fmt.Errorf("no RPC shows block %d, so the trusted validators stay", *spec.Height)
 		}
 	}
-	var limit lease.ClaimFloor
-	for _, report := range reports {
-		if report.Error == "" && !report.IsCatchingUp {
-			limit.Height = max(limit.Height, lease.NewClaimFloor(report.Height+lease.Length).Height)
-		}
-	}
-	current, next := a.GetRegistry(), a.newChange()
-	next.StockRoots[chainID] = chainwatch.TrustRoot{Revision: current.StockRoots[chainID].Revision + 1}
-	for _, key := range keys {
-		if floor := current.ClaimFloors[key.ID()]; limit.Height > 0 && floor.Height > limit.Height {
-			next.ClaimFloors[key.ID()] = lease.ClaimFloor{Revision: floor.Revision + 1, Height: limit.Height}
-		}
+	root, next := a.GetRegistry().StockRoots[chainID], a.newChange()
+	next.StockRoots[chainID] = chainwatch.TrustRoot{
+		Revision: root.Revision + 1, Height: root.Height, BlockHash: root.BlockHash,
 	}
 	return a.publishChange(ctx, next)
 }
@@ -183,7 +173,7 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 		if err := a.checkUpgraded(a.sendCommands(ctx, nil, noKeys), "refuse a resume on lost logs"); err != nil {
 			return ResumeResult{}, err
 		}
-		reports, all := a.inspectChain(ctx, spec.ChainID)
+		reports, all := a.inspectChain(ctx, spec.ChainID, nil)
 		// A freed node replays the votes that it already has, and those can commit the halted height.
 		hasSignedBlock := func(report chainwatch.Report) bool { return report.Height == signedHeight }
 		if awaitsNodes && signedHeight == *spec.Height+1 && slices.ContainsFunc(reports, hasSignedBlock) {
@@ -331,10 +321,13 @@ func (a *Admin) waitForKeys(ctx context.Context, keys []registry.Key, isSettled 
 }
 
 // inspectChain has the replicas ask their RPCs, which the administrator's machine may be unable to reach.
-func (a *Admin) inspectChain(ctx context.Context, chainID string) ([]chainwatch.Report, replies) {
+// root is control.Request.InspectRoot.
+func (a *Admin) inspectChain(
+	ctx context.Context, chainID string, root *chainwatch.TrustRoot,
+) ([]chainwatch.Report, replies) {
 	var reports [protocol.MaxReplicas][]chainwatch.Report
 	all := a.callEach(func(index int) (control.Response, error) {
-		response, err := a.callReplica(ctx, index, control.Request{InspectChain: chainID})
+		response, err := a.callReplica(ctx, index, control.Request{InspectChain: chainID, InspectRoot: root})
 		reports[index] = response.ChainReports
 		return response, err
 	})

@@ -128,15 +128,20 @@ func (s Status) listReplicaRows() (rows [][]string) {
 }
 
 func (s Status) listKeyRows() (rows [][]string) {
-	rank := func(key KeyReport) int {
+	rank := func(key *KeyReport) int {
 		isHere := !key.Phase.hasLeft()
 		return slices.Index(
 			[]bool{key.isFailing(), !key.Signing && isHere, len(key.Fences) > 0 && isHere, true},
 			true,
 		)
 	}
-	compareRanks := func(a, b KeyReport) int { return rank(a) - rank(b) }
-	for _, key := range slices.SortedStableFunc(slices.Values(s.Keys), compareRanks) {
+	// Sorting the reports themselves would move a kilobyte for each swap.
+	keys := make([]*KeyReport, len(s.Keys))
+	for index := range keys {
+		keys[index] = &s.Keys[index]
+	}
+	slices.SortStableFunc(keys, func(a, b *KeyReport) int { return rank(a) - rank(b) })
+	for _, key := range keys {
 		signing, mark, lock := string(key.Phase), "", ""
 		if key.Signing {
 			signing = "yes"

@@ -49,6 +49,7 @@ type Status struct {
 	maySurviveFailure bool
 	// unlistedKeyCount counts the keys that a replica has and the registry lacks.
 	unlistedKeyCount int
+	unconfirmedPins  registry.UnconfirmedPins
 	replies          replies
 }
 
@@ -141,11 +142,11 @@ func (a *Admin) WaitUntilReady(ctx context.Context) error {
 }
 
 // WaitForReadyStatus returns a status with ReplicasReady, or the last one and an error. Until ctx ends, it also waits
-// for each fenced key that has a node and needs no command.
+// for each fenced key that has a node and needs no command, and for nodes to show whether their chain is live.
 func (a *Admin) WaitForReadyStatus(ctx context.Context) (Status, error) {
 	status, _ := a.waitForStatus(ctx, func(key KeyReport) bool {
 		needsCommand := func(fence protocol.Fence) bool { return fence.Command != "" }
-		return key.isFencedEverywhere() && key.NodeCount > 0 &&
+		return key.awaitsCurrentNode() || key.isFencedEverywhere() && key.NodeCount > 0 &&
 			!slices.ContainsFunc(slices.Collect(maps.Values(key.Fences)), needsCommand)
 	})
 	if status.ReplicasReady {
@@ -211,7 +212,8 @@ func (s Status) checkComplete() error {
 
 func newStatus(contents *registry.Registry, all replies) Status {
 	cluster, statuses := contents.Cluster, all.groupByKey()
-	status := Status{Cluster: cluster.Name, ClusterID: cluster.ID, Keys: []KeyReport{}, replies: all}
+	status := Status{Cluster: cluster.Name, ClusterID: cluster.ID, replies: all}
+	status.Keys = make([]KeyReport, 0, len(contents.Keys))
 	for index, reply := range all {
 		status.Replicas = append(status.Replicas, newReplicaReport(cluster.Members[index], reply))
 	}
@@ -229,33 +231,51 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		hasUnheardHolder = hasUnheardHolder || !replica.Witness && !replica.Reachable && status.isRunning(index)
 	}
 	nodeNames, nodeRoutes, isWatched := contents.ListNodeNames(), status.mapNodeRoutes(), contents.FindWatchedKeys()
+	minHeights := contents.GetMinimumHeights()
+	status.unconfirmedPins = contents.FindUnconfirmedPins()
 	for _, key := range contents.ListKeys() {
-		report := newKeyReport(key, cluster, statuses[key.ID()])
-		report.applyActivity(all, isWatched[key.ID()])
-		report.applyMinimumHeight(contents.GetMinimumHeight(key.ID()), statuses[key.ID()])
-		report.awaitsStake = isUnstaked(statuses[key.ID()]) && slices.ContainsFunc(statuses[key.ID()], awaitsStake)
-		report.isSpare = isSpareKey(contents, report, statuses[key.ID()])
-		report.isInactive = report.NodeCount == 0 && slices.ContainsFunc(statuses[key.ID()], isInactive)
+		id := key.ID()
+		keyStatuses := statuses[id]
+		report := newKeyReport(key, cluster, keyStatuses)
+		report.applyActivity(all, isWatched[id])
+		// Replicas of 0.3.0 sign with an unconfirmed pin.
+		if minHeight := minHeights[id]; minHeight < registry.UnboundedHeight || !all.hasReleasedMajority() {
+			report.applyMinimumHeight(max(minHeight, contents.Marks[id].HighWaterMark.Height), keyStatuses)
+		}
+		report.awaitsStake = isUnstaked(keyStatuses) && slices.ContainsFunc(keyStatuses, awaitsStake)
+		report.isSpare = isSpareKey(contents, report, keyStatuses)
+		report.isInactive = report.NodeCount == 0 && slices.ContainsFunc(keyStatuses, isInactive)
 		report.mayHaveUnseenNode = (hasUnheardHolder || report.CanSign && !report.hasKeyHolder) && report.NodeCount == 0
 		routes := map[string][]int{}
-		for _, name := range nodeNames[key.ID()] {
+		for _, name := range nodeNames[id] {
 			if indexes, isConnected := nodeRoutes[name]; isConnected {
 				routes[name] = indexes
 			} else if !hasUnheardHolder {
 				report.AbsentNodes = append(report.AbsentNodes, name)
 			}
 		}
-		report.Nodes = report.listNodeReports(status.Replicas, statuses[key.ID()], routes)
+		report.Nodes = report.listNodeReports(status.Replicas, keyStatuses, routes)
 		if key.Stock {
-			report.applyStockNodes(status.Replicas, statuses[key.ID()], isWatched[key.ID()])
+			report.applyStockNodes(status.Replicas, keyStatuses, isWatched[id])
 		} else {
-			report.applyNativeNodes(status.Replicas, statuses[key.ID()], slices.Collect(maps.Values(routes)))
+			report.applyNativeNodes(status.Replicas, keyStatuses, slices.Collect(maps.Values(routes)))
 		}
 		report.applyPhase()
 		status.Keys = append(status.Keys, report)
 	}
 	status.summarize()
 	return status
+}
+
+// hasReleasedMajority reports whether a majority has answered with a release before 0.4.0.
+func (r replies) hasReleasedMajority() bool {
+	releasedCount := 0
+	for _, reply := range r {
+		if reply.status != nil && reply.status.ControlVersion < control.Version {
+			releasedCount++
+		}
+	}
+	return protocol.IsMajority(releasedCount, len(r))
 }
 
 // summarize sets the fields that follow from Replicas and Keys.

@@ -3,9 +3,9 @@ package admin
 import (
 	"slices"
 
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // applyStockNodes considers that only commits show whether a stock key signs, and that its nodes reach only the

@@ -29,7 +29,7 @@ func newTwoSiteCluster() (*registry.Registry, replies) {
 			for _, key := range reply.status.Keys {
 				node := protocol.NodeProgress{Name: name, Height: 3}
 				if nodeIndex == index {
-					node.Height = 50 - int64(index)
+					node.Height, key.NodeState = 50-int64(index), protocol.NodeCurrent
 				}
 				key.Height, key.HighWaterMark.Height, key.Nodes = 50, 50, append(key.Nodes, node)
 				subject.Keys = append(subject.Keys, key.Key.PublicKey)
@@ -88,9 +88,9 @@ func TestStopCheckOfNativeKeys(t *testing.T) {
 	}{
 		{firstSite, nil, "^Yes: 2 keys keep signing without replica a and node primary"},
 		{StopSpec{Nodes: []string{"*"}}, nil, "keys key-0, key-1: no node would be left"},
-		{StopSpec{Replicas: []string{"a", "w"}}, nil, "replica w is unavailable"},
+		{StopSpec{Replicas: []string{"a", "w"}}, nil, "needs replica a, because replica w is selected too"},
 		{StopSpec{Nodes: []string{"primary", "primray"}}, nil, `^cluster .* no node .*"primray"`},
-		{newSiteSpec("10.9.0.0/16"), nil, "no replica or node in"},
+		{newSiteSpec("10.9.0.0/16"), nil, "no replica or node in 10.9.0.0/16; .* source address"},
 
 		{primary, delayStandby, "\n  key key-1: its remaining nodes are behind"},
 		{replicaA, delayStandby, "^Yes"},
@@ -126,6 +126,13 @@ func TestStopCheckOfNativeKeys(t *testing.T) {
 		}
 		require.Regexp(t, test.expected, formatStopCheck(t, test.spec, contents, all), "index=%d", index)
 	}
+}
+
+func TestStatusNamesStoppedNodeOnce(t *testing.T) {
+	keys := []KeyReport{
+		{Signing: true, AbsentNodes: []string{"primary"}}, {Signing: true, AbsentNodes: []string{"backup", "primary"}},
+	}
+	require.Equal(t, "nodes backup, primary: not connected", diagnoseAbsentNodes(keys)[0].Summary)
 }
 
 func TestStopCheckOfStockKey(t *testing.T) {

@@ -150,7 +150,8 @@ func findStopTarget(spec StopSpec, contents *registry.Registry, status Status, s
 	}
 	for index, network := range site.networks {
 		if !site.hasMatch[index] {
-			errs = append(errs, fmt.Errorf("cluster %q has no replica or node in %v", contents.Cluster.Name, network))
+			errs = append(errs, fmt.Errorf("cluster %q has no replica or node in %v; a Haltsafe node is selected by the "+
+				"source address of its open connections, or by name with --node", contents.Cluster.Name, network))
 		}
 	}
 	return target, errors.Join(append(errs, site.errs...)...)

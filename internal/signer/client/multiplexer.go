@@ -32,9 +32,6 @@ type MultiplexerOptions struct {
 	ChainID string
 	// MaxKeyCount limits the keys of all credentials together. Zero means no limit but that of each credential.
 	MaxKeyCount int
-	// HasFixedKeys refuses a later credential for a key that the home lacked at the start. The signer would otherwise
-	// count the node as one that votes for that key.
-	HasFixedKeys bool
 	// Deliver receives the outputs, one call at a time. Those that arise meanwhile are merged in order. It never runs on
 	// the stack of a Multiplexer method, and may call any of them.
 	Deliver func(Output)
@@ -70,6 +67,7 @@ type Output struct {
 	// The open requests of a removed key get no result.
 	HaveKeysChanged bool
 	Results         []Result
+	Extensions      []protocol.SignedExtension
 	Records         []Record
 	// Claims go to the claim pool, and are repeated until they commit.
 	Claims   []*chain.Claim
@@ -77,7 +75,7 @@ type Output struct {
 }
 
 func (o *Output) isEmpty() bool {
-	return !o.HaveKeysChanged && len(o.Results)+len(o.Records)+len(o.Claims)+len(o.Recovery) == 0
+	return !o.HaveKeysChanged && len(o.Results)+len(o.Extensions)+len(o.Records)+len(o.Claims)+len(o.Recovery) == 0
 }
 
 // Multiplexer is safe for concurrent use. No method but Run waits for the network.
@@ -89,8 +87,6 @@ type Multiplexer struct {
 	goroutines  sync.WaitGroup
 	// files is used only by the goroutine of Run.
 	files map[string]fileVersion
-	// fixedKeys is nil without MultiplexerOptions.HasFixedKeys.
-	fixedKeys map[chain.PublicKey]bool
 
 	mutex sync.Mutex
 	group *session.Group
@@ -134,9 +130,6 @@ func NewMultiplexer(home string, environment platform.Environment, options Multi
 			return nil, err
 		}
 		m.credentials[path] = credential
-	}
-	if options.HasFixedKeys {
-		m.fixedKeys = collectKeys(m.credentials)
 	}
 	m.group = session.NewGroup(session.Config{
 		ChainID: m.options.ChainID, Standby: options.Standby, Random: rand.Uint64() | 1, WallOrigin: environment.Now(),
@@ -197,6 +190,11 @@ func (m *Multiplexer) Sign(requests ...Request) {
 			m.group.Sign(now, request.Key, request.SignRequest)
 		}
 	})
+}
+
+// SignExtension asks each of keys to sign data as the vote extension of precommit, until its height has passed.
+func (m *Multiplexer) SignExtension(keys []chain.PublicKey, precommit chain.Message, data []byte) {
+	m.applyFromNode(func(now time.Duration) { m.group.SignExtension(now, keys, precommit, data) })
 }
 
 // RequestRecord starts a read of the record of each key.
@@ -281,6 +279,7 @@ func (m *Multiplexer) applyChange(change func(now time.Duration)) bool {
 	queued := &m.undelivered
 	queued.Results, queued.Records = append(queued.Results, output.Results...), append(queued.Records, output.Records...)
 	queued.Claims, queued.Recovery = append(queued.Claims, output.Claims...), append(queued.Recovery, output.Recovery...)
+	queued.Extensions = append(queued.Extensions, output.Extensions...)
 	return !queued.isEmpty()
 }
 

@@ -16,9 +16,6 @@ import (
 
 const reloadInterval = time.Second
 
-// ErrTooManyKeys means that the credentials exceed MultiplexerOptions.MaxKeyCount.
-var ErrTooManyKeys = errors.New("too many keys")
-
 // fileVersion tells whether a file has changed since it was read.
 type fileVersion struct{ modified, size int64 }
 
@@ -100,11 +97,6 @@ func (m *Multiplexer) checkCredential(path string, credential Credential) error 
 	if credential.ChainID != m.options.ChainID {
 		return fmt.Errorf("%s is for chain %q, but this node is on chain %q", path, credential.ChainID, m.options.ChainID)
 	}
-	for _, key := range credential.ListKeys() {
-		if m.fixedKeys != nil && !m.fixedKeys[key] {
-			return fmt.Errorf("%s has the new key %v: restart the node to vote with it", path, key)
-		}
-	}
 	limit := m.options.MaxKeyCount
 	if limit == 0 {
 		return nil
@@ -112,7 +104,7 @@ func (m *Multiplexer) checkCredential(path string, credential Credential) error 
 	credentials := maps.Clone(m.credentials)
 	credentials[path] = credential
 	if count := len(collectKeys(credentials)); count > limit {
-		return fmt.Errorf("%w: %s would give this node %d, limit is %d", ErrTooManyKeys, path, count, limit)
+		return fmt.Errorf("%s would give this node %d keys, limit is %d", path, count, limit)
 	}
 	return nil
 }

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -34,6 +34,8 @@ type Request struct {
 	Credential string `json:"credential,omitempty"`
 	// InspectChain is the ID of a stock chain whose RPCs the replica asks for ChainReports.
 	InspectChain string `json:"inspect_chain,omitempty"`
+	// InspectRoot makes those reports say only whether each RPC has this block.
+	InspectRoot *chainwatch.TrustRoot `json:"inspect_root,omitempty"`
 	// Commands are answered once they are durable.
 	Commands []protocol.Command `json:"commands,omitempty"`
 	Status   bool               `json:"status,omitempty"`

@@ -3,6 +3,8 @@ package home
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
@@ -10,7 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// checkHasNoReset refuses a replica's backup that has a registry.Reset. An admin home signs nothing, and a recovery
+// checkHasNoReset refuses a replica's backup that has an unconfirmed pin. An admin home signs nothing, and a recovery
 // makes the same check for each key.
 func (b Backup) checkHasNoReset() error {
 	credential, credentialErr := pki.ParseCredential(b[CredentialFile])
@@ -20,13 +22,12 @@ func (b Backup) checkHasNoReset() error {
 	if !isReadable || isAdmin {
 		return nil
 	}
-	for _, key := range contents.ListKeys() {
-		if formerHash := contents.GetFormerGenesisHash(key); !formerHash.IsZero() {
-			return fmt.Errorf("key %q may have signed for genesis hash %v since this backup, so nothing was restored\n"+
-				"run `haltsafe signer restore` with --registry FILE, the present %s of the admin home that made the latest pin\n"+
-				"an earlier copy of that file allows double signatures: if only backups are left, rotate to a new key\n"+
-				"while a majority runs, `haltsafe signer replace` needs no backup", key.Name, formerHash, RegistryFile)
-		}
+	if chainIDs := slices.Sorted(maps.Keys(contents.FindUnconfirmedPins())); len(chainIDs) > 0 {
+		return fmt.Errorf("an earlier release may have changed the genesis of chain %q, and this backup can lack the marks "+
+			"of the former one, so nothing was restored\n"+
+			"run `haltsafe signer restore` with --registry FILE, the present %s of the admin home that made the latest pin\n"+
+			"an earlier copy of that file allows double signatures: if only backups are left, rotate to a new key\n"+
+			"while a majority runs, `haltsafe signer replace` needs no backup", chainIDs[0], RegistryFile)
 	}
 	return nil
 }

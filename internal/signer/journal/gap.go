@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -53,6 +54,33 @@ func IntersectGaps(first, second []Gap) (common []Gap) {
 		}
 	}
 	return common
+}
+
+// ListGapsBeside returns r.Gaps, and one more around each of the segments called names that r lacks without a gap. Its
+// replica was restored, or has answered before that segment began, and so cannot vouch for the time around it.
+func (r ReadResult) ListGapsBeside(names []string) []Gap {
+	gaps := slices.Clone(r.Gaps)
+	compareName := func(segment Segment, name string) int { return strings.Compare(segment.Name, name) }
+	for _, name := range names {
+		index, found := slices.BinarySearchFunc(r.Segments, name, compareName)
+		startTime := Segment{Name: name}.GetStartTime()
+		containsStart := func(gap Gap) bool {
+			_, exists := gap.Intersect(startTime, startTime)
+			return exists
+		}
+		if found || slices.ContainsFunc(gaps, containsStart) {
+			continue
+		}
+		gap := Gap{Cause: GapUnreachable}
+		if index > 0 {
+			gap.Since = r.Segments[index-1].GetStartTime()
+		}
+		if index < len(r.Segments) {
+			gap.Until = r.Segments[index].GetStartTime()
+		}
+		gaps = append(gaps, gap)
+	}
+	return gaps
 }
 
 // findBoundaryGaps returns the gaps before, between and after segments, except some of those that end before since.

@@ -43,10 +43,19 @@ type Journal struct {
 	overflow      overflow
 	flushedTime   time.Time
 
-	// flushMutex guards writer and compressor. It is taken before mutex.
+	// flushMutex guards writer. It is taken before mutex.
 	flushMutex sync.Mutex
 	writer     segmentWriter
-	compressor *gzip.Writer
+}
+
+// compressors has a pool for each value of Config.IsAudit. One takes about 1 MB, which an idle journal should not hold.
+var compressors = map[bool]*sync.Pool{
+	false: {New: func() any { return gzip.NewWriter(nil) }},
+	// Signatures have no repetitions, so a higher level gains little.
+	true: {New: func() any {
+		compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an invalid level.
+		return compressor
+	}},
 }
 
 // Open starts a segment at now. A failure of the disk shows in Flush and in the gaps.
@@ -55,11 +64,6 @@ func Open(config Config, now time.Time) *Journal {
 	j := &Journal{
 		config: config, stores: map[string]*store{config.Replica: own}, writer: segmentWriter{store: own},
 		pendingIndexes: map[Event]int{}, pendingCounts: map[string]int{}, signatures: newPendingSignatures(),
-	}
-	j.compressor = gzip.NewWriter(nil)
-	if config.IsAudit {
-		// Signatures have no repetitions, so a higher level gains little.
-		j.compressor, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed)
 	}
 	j.flushedTime = now.UTC()
 	j.writer.openFirstSegment(now, config.HasFormerHome)
@@ -130,7 +134,9 @@ func (j *Journal) Flush() error {
 	}
 	sortRecords(records)
 	records[0].Routes = routes
-	batch, err := encodeBatch(records, dropped, j.compressor)
+	compressor := compressors[j.config.IsAudit].Get().(*gzip.Writer)
+	batch, err := encodeBatch(records, dropped, compressor)
+	compressors[j.config.IsAudit].Put(compressor)
 	if err == nil {
 		err = j.writer.appendBatch(batch, records[0].Time)
 	}

@@ -74,6 +74,12 @@ type Segment struct {
 	Size int64  `json:"size"`
 }
 
+// GetStartTime returns the time at which the segment was created.
+func (s Segment) GetStartTime() time.Time {
+	id, _ := parseSegmentName(s.Name)
+	return id.startTime
+}
+
 // countExpiredSegments returns how many of segments, which are oldest first, exceed the limits. The newest never does.
 func countExpiredSegments(segments []Segment, maxSize int64) int {
 	var totalSize int64

@@ -69,9 +69,6 @@ func (a *anchor) followHeader(chainID string, header *signedHeader, now time.Tim
 }
 
 // checkTrust checks that the anchor's validators are among the signers of header.
-//
-// One honest precommit shows that the header is valid. More than 1/3 include one while they can be punished.
-// Afterwards it takes more than 2/3, so that no halt is too long for an unchanged set to end it.
 func (a *anchor) checkTrust(header *signedHeader, now time.Time) error {
 	hash := header.commit.Block.Hash
 	if hash == a.hash || hash == a.parentHash {
@@ -80,21 +77,10 @@ func (a *anchor) checkTrust(header *signedHeader, now time.Time) error {
 	if header.Height+1 == a.number {
 		return fmt.Errorf("%w: block %d has hash %v, expected %v", ErrUntrusted, header.Height, hash, a.hash)
 	}
-	power := SumTrustedPower(a.validators, header.signers, header.commit)
-	if a.validators.HasQuorum(power) || a.validators.ExceedsOneThird(power) && now.UnixNano() < a.expiry {
+	power := chain.SumTrustedPower(a.validators, header.signers, header.commit)
+	if chain.IsTrustedPower(power, a.validators.TotalPower(), now.UnixNano() < a.expiry) {
 		return nil
 	}
 	return fmt.Errorf("%w: the signers of block %d hold power %d of %d in the validator set of trusted height %d",
 		ErrUntrusted, header.Height, power, a.validators.TotalPower(), a.number)
-}
-
-// SumTrustedPower returns the power in trusted of those who signed commit, which indexes signers.
-func SumTrustedPower(trusted, signers *chain.ValidatorSet, commit *chain.VoteGroup) (power int64) {
-	for index := range signers.Len() {
-		trustedIndex, isTrusted := trusted.IndexOf(signers.At(index).Address)
-		if isTrusted && commit.Signers.Has(index) {
-			power += trusted.At(trustedIndex).Power
-		}
-	}
-	return power
 }

@@ -37,9 +37,9 @@ type Height struct {
 	chainID string
 	params  chain.Params
 	rules   chain.RulesVersion
-	// commit is that of the height below, and nil at height 1.
+	// commit is that of the height below, and nil at the first height.
 	commit *chain.VoteGroup
-	// previousValidators are those of the height below, and at height 1 its own.
+	// previousValidators are those of the height below, and at the first height its own.
 	previousValidators *chain.ValidatorSet
 	// provenClaims is the table that the header authenticates. claims adds those of the header's block.
 	provenClaims, claims *chain.ClaimTable
@@ -73,7 +73,7 @@ func (h *Height) Custody(key chain.PublicKey) Custody {
 	return Custody{ChainID: h.chainID, GenesisHash: h.genesisHash, Claims: h.claims.Get(key), signatures: h.signatures}
 }
 
-// Commit returns the commit of the height below, or nil at height 1.
+// Commit returns the commit of the height below, or nil at the first height.
 func (h *Height) Commit() *chain.VoteGroup { return h.commit }
 
 // Rules returns the rules version of this height.
@@ -103,7 +103,7 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 	}
 	height := &Height{chainID: chainID, signatures: &signatureCache{}, evidence: &evidenceCache{}}
 	height.getKeys = sync.OnceValue(height.indexKeys)
-	if wire.Height == 1 {
+	if len(wire.Header) == 0 {
 		err = height.verifyGenesis(wire, trusted)
 	} else {
 		err = height.verifyBlock(wire, trusted, known, now)
@@ -134,6 +134,9 @@ func (h *Height) verifyGenesis(wire *proofpb.HeightProof, trusted *anchor) error
 	if hash := hashGenesisState(state); hash != trusted.hash {
 		return fmt.Errorf("%w: the genesis state has hash %v, and trusted height %d has hash %v",
 			ErrUntrusted, hash, trusted.number, trusted.hash)
+	}
+	if wire.Height != trusted.number {
+		return fmt.Errorf("the genesis state precedes height %d", trusted.number)
 	}
 	h.anchor = *trusted
 	h.previousValidators = trusted.validators

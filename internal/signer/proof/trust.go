@@ -21,7 +21,7 @@ type TrustRoot struct {
 	GenesisHash chain.Hash `json:"genesis_hash,omitzero"`
 	// Height is the one that Validators sign.
 	Height int64 `json:"height,omitempty"`
-	// Hash is that of the header at Height-1, or at height 1 a digest of the genesis state.
+	// Hash is that of the header at Height-1, or at the first height a digest of the genesis state.
 	Hash chain.Hash `json:"hash,omitzero"`
 	// Expiry is the Unix time in nanoseconds until which Validators can be punished.
 	Expiry     int64           `json:"expiry,omitempty,string"`
@@ -55,7 +55,7 @@ func NewTrustRoot(state *chain.State) TrustRoot {
 		genesisHash: state.GenesisHash, number: state.Height + 1, hash: state.LastBlockID.Hash,
 		expiry: computeExpiry(state.LastBlockID.Time, state.Params), validators: state.Validators,
 	}
-	if state.Height == 0 {
+	if state.IsGenesis() {
 		trusted.hash = hashGenesisState(state)
 	}
 	return trusted.TrustRoot()

@@ -28,12 +28,12 @@ type Frame interface {
 func EncodeBatches[F Frame](frames []F) (batches [][]byte) {
 	var encoder batchEncoder
 	for _, frame := range frames {
-		sharedCount, attachmentCount := len(encoder.wire.Shared), len(encoder.wire.Attachments)
+		sharedCount, chainDataCount := len(encoder.wire.Shared), len(encoder.wire.ChainData)
 		encoded := frame.encodeWith(&encoder)
 		if count := len(encoder.wire.Frames); count == MaxBatchFrames ||
 			count > 0 && encoder.size+len(encoded)+elementOverheadBytes > MaxNodeFrameBytes {
 			encoder.wire.Shared = encoder.wire.Shared[:sharedCount]
-			encoder.wire.Attachments = encoder.wire.Attachments[:attachmentCount]
+			encoder.wire.ChainData = encoder.wire.ChainData[:chainDataCount]
 			batches = append(batches, chain.MustMarshal(&encoder.wire))
 			encoder = batchEncoder{}
 			encoded = frame.encodeWith(&encoder)
@@ -45,9 +45,9 @@ func EncodeBatches[F Frame](frames []F) (batches [][]byte) {
 }
 
 type batchEncoder struct {
-	wire        signerpb.Batch
-	size        int
-	attachments AttachmentTable
+	wire      signerpb.Batch
+	size      int
+	chainData ChainDataTable
 	// Both maps give an index in wire.Shared. Keys mostly pass a proof as the same slice, which then needs no hash.
 	bySlice   map[sliceID]int
 	byContent map[string]int
@@ -86,7 +86,7 @@ func (e *batchEncoder) addShared(content []byte) int {
 }
 
 // batchedControl is a ReplicaControl on the wire. In a batch, StatusPart replaces Status, and PendingIndex names the
-// pending claims of Attestation in the attachments.
+// pending claims of Attestation in the chain data.
 type batchedControl struct {
 	ReplicaControl
 	StatusPart   *StatusPart `json:"status_part,omitempty"`
@@ -99,18 +99,18 @@ func (e *batchEncoder) encodeReplicaControl(control *ReplicaControl) []byte {
 	}
 	batched := batchedControl{ReplicaControl: *control}
 	if control.Status != nil {
-		template, part := splitStatus(control.Status, &e.attachments)
+		template, part := splitStatus(control.Status, &e.chainData)
 		part.Template = e.addShared(template)
 		batched.Status, batched.StatusPart = nil, &part
 	}
 	if attestation := control.Attestation; attestation != nil && len(attestation.Pending) > 0 {
-		batched.Attestation, batched.PendingIndex = new(*attestation), new(e.attachments.addPending(attestation.Pending))
+		batched.Attestation, batched.PendingIndex = new(*attestation), new(e.chainData.addPending(attestation.Pending))
 		batched.Attestation.Pending = nil
 	}
-	for _, added := range e.attachments.Values[len(e.wire.Attachments):] {
+	for _, added := range e.chainData.Values[len(e.wire.ChainData):] {
 		e.size += len(added) + elementOverheadBytes
 	}
-	e.wire.Attachments = e.attachments.Values
+	e.wire.ChainData = e.chainData.Values
 	return EncodeJSON(&batched)
 }
 
@@ -125,7 +125,7 @@ func (d *decoder) decodeReplicaControl(encoded []byte) *ReplicaControl {
 		d.recordError(err)
 	}
 	if control.PendingIndex != nil && control.Attestation != nil && d.batch != nil {
-		control.Attestation.Pending, err = d.statuses.attachments.getPending(*control.PendingIndex)
+		control.Attestation.Pending, err = d.statuses.chainData.getPending(*control.PendingIndex)
 		d.recordError(err)
 	}
 	return &control.ReplicaControl
@@ -149,7 +149,7 @@ func decodeBatch[F Frame](encoded []byte, decodeFrame func([]byte, decoder) (F, 
 	if count := len(wire.Frames); count > MaxBatchFrames {
 		return nil, fmt.Errorf("batch has %d frames, limit is %d", count, MaxBatchFrames)
 	}
-	statuses := statusJoiner{attachments: AttachmentTable{Values: wire.Attachments}}
+	statuses := statusJoiner{chainData: ChainDataTable{Values: wire.ChainData}}
 	frames := make([]F, len(wire.Frames))
 	for index, frame := range wire.Frames {
 		var err error

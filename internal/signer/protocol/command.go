@@ -47,7 +47,9 @@ type StatementScope struct {
 // ConfirmLaunch is the operator's statement that the chain has no block, and that the key has signed nothing for it
 // elsewhere.
 type ConfirmLaunch struct {
-	GenesisHash chain.Hash `json:"genesis_hash"`
+	// InitialHeight is that of the genesis file, or zero for 1.
+	InitialHeight int64      `json:"initial_height,omitempty"`
+	GenesisHash   chain.Hash `json:"genesis_hash"`
 	// Members lists the running replicas by index. The statement holds only for those processes.
 	Members []chain.ClaimMember `json:"members"`
 }

@@ -16,7 +16,7 @@ import (
 // Each format has its own version. A log record of any version up to LogVersion can be read.
 const (
 	FrameVersion = 2
-	LogVersion   = 3
+	LogVersion   = 4
 )
 
 // Limits of encoded frames. A node frame may hold a vote extension of 1 MiB, or the certificates and

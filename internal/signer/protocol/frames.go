@@ -58,7 +58,7 @@ type VoteRequest struct {
 	// ID is repeated in each reply. It must not be zero.
 	ID uint64
 	AcceptRequest
-	// ExtensionSignBytes are signed together with a stock precommit. They are not recorded.
+	// ExtensionSignBytes are signed together with a stock precommit, and in place of any other. They are not recorded.
 	ExtensionSignBytes []byte
 	// ReachesPeerPort means that the local front end can give a stock node another vote than the requested one.
 	ReachesPeerPort bool
@@ -159,7 +159,7 @@ type NodeControl struct {
 	NeedsTrustRoot bool `json:"needs_trust_root,omitempty"`
 }
 
-// Hello attaches a connection to a key. The replica answers with its status, now and on each change.
+// Hello subscribes a connection to a key. The replica answers with its status, now and on each change.
 type Hello struct {
 	// GenesisHash is zero for a stock key. A probe that leaves it zero is not counted as a node.
 	GenesisHash chain.Hash `json:"genesis_hash"`
@@ -214,7 +214,7 @@ type ReplicaControl struct {
 	// Upload says when this node should send certificates.
 	Upload UploadPolicy `json:"upload,omitempty"`
 	ReadID uint64       `json:"read_id,omitempty"`
-	// NeedsHello accompanies the Error for a connection that is not attached to the key.
+	// NeedsHello accompanies the Error for a connection that is not subscribed to the key.
 	NeedsHello bool `json:"needs_hello,omitempty"`
 	// NeedsHeight asks for the proof of that height, and with NeedsFullProof for its long form.
 	NeedsHeight    int64 `json:"needs_height,omitempty"`

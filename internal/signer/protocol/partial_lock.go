@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // partialLockMarker is the PartsHash of a partial lock. No known data has that hash.

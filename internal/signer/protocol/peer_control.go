@@ -6,11 +6,11 @@ import (
 )
 
 // sharedPeerControl is a PeerControl on the wire. PendingIndexes, if set, has an element for each of RecordReplies: one
-// more than the index of its pending claims in Attachments, or zero.
+// more than the index of its pending claims in ChainData, or zero.
 type sharedPeerControl struct {
 	PeerControl
 	PendingIndexes []uint32 `json:"pending_indexes,omitempty"`
-	Attachments    [][]byte `json:"attachments,omitempty"`
+	ChainData      [][]byte `json:"attachments,omitempty"`
 }
 
 // sharePendingClaims returns control with each list of pending claims once.
@@ -22,7 +22,7 @@ func sharePendingClaims(control *PeerControl) *sharedPeerControl {
 	if !slices.ContainsFunc(control.RecordReplies, func(reply RecordReply) bool { return len(reply.Pending) > 0 }) {
 		return shared
 	}
-	var table AttachmentTable
+	var table ChainDataTable
 	shared.RecordReplies = slices.Clone(control.RecordReplies)
 	shared.PendingIndexes = make([]uint32, len(control.RecordReplies))
 	for index, reply := range control.RecordReplies {
@@ -30,7 +30,7 @@ func sharePendingClaims(control *PeerControl) *sharedPeerControl {
 			shared.PendingIndexes[index], shared.RecordReplies[index].Pending = 1+table.addPending(reply.Pending), nil
 		}
 	}
-	shared.Attachments = table.Values
+	shared.ChainData = table.Values
 	return shared
 }
 
@@ -43,7 +43,7 @@ func (d *decoder) decodePeerControl(encoded []byte) *PeerControl {
 		d.recordError(fmt.Errorf("%d record replies have %d pending indexes", len(shared.RecordReplies), count))
 		return nil
 	}
-	table := AttachmentTable{Values: shared.Attachments}
+	table := ChainDataTable{Values: shared.ChainData}
 	for index, pendingIndex := range shared.PendingIndexes {
 		if pendingIndex > 0 {
 			var err error

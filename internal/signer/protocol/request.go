@@ -44,11 +44,13 @@ const (
 	OutcomeContested
 	// OutcomeNeedsCertificates asks for the certificates that the request names.
 	OutcomeNeedsCertificates
+	// OutcomeExtended carries the signature of a vote extension, and none of a vote.
+	OutcomeExtended
 )
 
 var outcomeNames = []string{
 	"none", "signed", "locked", "nil_only", "burned", "closed", "refused", "expired",
-	"fenced", "contested", "needs_certificates",
+	"fenced", "contested", "needs_certificates", "extended",
 }
 
 func (o Outcome) String() string {
@@ -70,6 +72,13 @@ type SignResult struct {
 	Reason string
 	// PrimarySilent is set with OutcomeSigned if no primary has asked for this or the previous height.
 	PrimarySilent bool
+}
+
+// SignedExtension is the vote extension of Key for the precommit at Position.
+type SignedExtension struct {
+	Key chain.PublicKey
+	chain.Position
+	chain.Extension
 }
 
 // Record is what a node reads back from its signer. The certificates are the highest of the whole

@@ -58,6 +58,7 @@ type NodeState string
 // The states of a node. Release 0.3.0 reports none, which reads as NodeUnknown.
 const (
 	NodeUnknown NodeState = ""
+	// NodeCurrent means that the node is near the chain's height, and has shown whether the chain is live.
 	NodeCurrent NodeState = "current"
 	// NodeBehind means that the node is syncing, or trails the chain by more than MaxNodeLag heights.
 	NodeBehind NodeState = "behind"
@@ -141,7 +142,7 @@ type KeyStatus struct {
 	// Retired means that the key has been given up under the claim in force.
 	Retired bool `json:"retired,omitempty"`
 	// PendingClaims are the migration claims of all validators that the replica has stored as an attester. They count as
-	// an attachment, and are omitted until they are durable. PendingDigest identifies them, and is zero if there are
+	// chain data, and are omitted until they are durable. PendingDigest identifies them, and is zero if there are
 	// none. Nodes get neither.
 	PendingClaims []PendingClaim `json:"pending_claims,omitempty"`
 	PendingDigest chain.Hash     `json:"pending_digest,omitzero"`
@@ -204,11 +205,11 @@ func (s *KeyStatus) GetGroup(sequence uint64) GroupStatus {
 	return GroupStatus{Sequence: sequence}
 }
 
-// MaxKeysWithAttachments bounds the keys in a request or Status that has the attachments of retirements. Those of one
+// MaxKeysWithChainData bounds the keys in a request or Status that has the chain data of retirements. Those of one
 // key can approach 1 MB.
-const MaxKeysWithAttachments = 32
+const MaxKeysWithChainData = 32
 
-// Status is one replica's state. With more than MaxKeysWithAttachments keys, it omits attachments.
+// Status is one replica's state. With more than MaxKeysWithChainData keys, it omits chain data.
 type Status struct {
 	Replica ReplicaIdentity `json:"replica"`
 	// PeersAlive reports, by replica index, whether a frame has arrived within the last second.

@@ -21,9 +21,9 @@ type StatusPart struct {
 	Nodes      []NodeProgress  `json:"nodes,omitempty"`
 	// Fence may name the key.
 	Fence *Fence `json:"fence,omitempty"`
-	// Attachments are the result of AttachmentTable.AddAttachments. The template has none.
-	Attachments []uint32 `json:"attachments,omitempty"`
-	// PendingIndex names KeyStatus.PendingClaims in the attachments.
+	// ChainData is the result of ChainDataTable.AddChainData. The template has none.
+	ChainData []uint32 `json:"attachments,omitempty"`
+	// PendingIndex names KeyStatus.PendingClaims in the chain data.
 	PendingIndex *uint32 `json:"pending_index,omitempty"`
 	// Signatures are those of the claims of listClaims.
 	Signatures [3][]chain.ClaimSignature `json:"signatures,omitzero"`
@@ -34,7 +34,7 @@ func (s *KeyStatus) listClaims() [3]**chain.Claim {
 }
 
 // splitStatus returns the encoded template of status, and its part without an index.
-func splitStatus(status *KeyStatus, attachments *AttachmentTable) ([]byte, StatusPart) {
+func splitStatus(status *KeyStatus, chainData *ChainDataTable) ([]byte, StatusPart) {
 	template := *status
 	part := StatusPart{
 		PublicKey: status.Key.PublicKey, Nonce: status.Nonce, Power: status.Power, FirstClaim: status.FirstClaim,
@@ -42,10 +42,10 @@ func splitStatus(status *KeyStatus, attachments *AttachmentTable) ([]byte, Statu
 	}
 	template.Key.PublicKey, template.Nonce, template.Power = chain.PublicKey{}, 0, 0
 	template.FirstClaim, template.Nodes, template.Fence = nil, nil, nil
-	part.Attachments = attachments.AddAttachments(status.Migration)
-	template.Migration = status.Migration.WithoutAttachments()
+	part.ChainData = chainData.AddChainData(status.Migration)
+	template.Migration = status.Migration.WithoutChainData()
 	if len(status.PendingClaims) > 0 {
-		part.PendingIndex, template.PendingClaims = new(attachments.addPending(status.PendingClaims)), nil
+		part.PendingIndex, template.PendingClaims = new(chainData.addPending(status.PendingClaims)), nil
 	}
 	for index, field := range template.listClaims() {
 		if *field != nil && (*field).Validator == part.PublicKey {
@@ -57,10 +57,10 @@ func splitStatus(status *KeyStatus, attachments *AttachmentTable) ([]byte, Statu
 	return EncodeJSON(&template), part
 }
 
-// statusJoiner decodes each template and attachment of one message once.
+// statusJoiner decodes each template and chain data value of one message once.
 type statusJoiner struct {
-	decoded     map[int]*KeyStatus
-	attachments AttachmentTable
+	decoded   map[int]*KeyStatus
+	chainData ChainDataTable
 }
 
 // joinStatus reverses splitStatus. Statuses with one template share its slices and pointers, so none may be changed.
@@ -90,28 +90,28 @@ func (j *statusJoiner) joinStatus(templates [][]byte, part StatusPart) (*KeyStat
 	}
 	if part.PendingIndex != nil {
 		var err error
-		if status.PendingClaims, err = j.attachments.getPending(*part.PendingIndex); err != nil {
+		if status.PendingClaims, err = j.chainData.getPending(*part.PendingIndex); err != nil {
 			return nil, err
 		}
 	}
-	status.Migration = status.Migration.WithoutAttachments() // It copies the retirements.
-	return &status, j.attachments.RestoreAttachments(status.Migration, part.Attachments)
+	status.Migration = status.Migration.WithoutChainData() // It copies the retirements.
+	return &status, j.chainData.RestoreChainData(status.Migration, part.ChainData)
 }
 
 // StatusList is a list of statuses that holds each template once.
 type StatusList struct {
 	Templates [][]byte     `json:"templates"`
 	Parts     []StatusPart `json:"parts"`
-	// Attachments are the values of an AttachmentTable.
-	Attachments [][]byte `json:"attachments,omitempty"`
+	// ChainData holds the values of a ChainDataTable.
+	ChainData [][]byte `json:"attachments,omitempty"`
 }
 
 // NewStatusList splits statuses.
 func NewStatusList(statuses []*KeyStatus) *StatusList {
 	list, indexes := &StatusList{}, map[string]int{}
-	var attachments AttachmentTable
+	var chainData ChainDataTable
 	for _, status := range statuses {
-		template, part := splitStatus(status, &attachments)
+		template, part := splitStatus(status, &chainData)
 		var isListed bool
 		if part.Template, isListed = indexes[string(template)]; !isListed {
 			part.Template = len(list.Templates)
@@ -119,13 +119,13 @@ func NewStatusList(statuses []*KeyStatus) *StatusList {
 		}
 		list.Parts = append(list.Parts, part)
 	}
-	list.Attachments = attachments.Values
+	list.ChainData = chainData.Values
 	return list
 }
 
 // ListStatuses reverses NewStatusList. The caller must change none of their slices and pointers, which they share.
 func (l *StatusList) ListStatuses() (statuses []*KeyStatus, err error) {
-	joiner := statusJoiner{attachments: AttachmentTable{Values: l.Attachments}}
+	joiner := statusJoiner{chainData: ChainDataTable{Values: l.ChainData}}
 	statuses = make([]*KeyStatus, len(l.Parts))
 	for index, part := range l.Parts {
 		if statuses[index], err = joiner.joinStatus(l.Templates, part); err != nil {

@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // StockJoin is the part of a Join that only a stock key has.
@@ -41,7 +41,7 @@ type StockStatus struct {
 	StopHeight int64 `json:"stop_height,omitempty"`
 	// HasLoggedLease means that the log shows a lease since the key's last arrival or retirement.
 	HasLoggedLease bool `json:"logged_lease,omitempty"`
-	// RetireToken is the SurrenderToken of the last command that has retired the key in this process.
+	// RetireToken is the LeaseReleaseToken of the last command that has retired the key in this process.
 	RetireToken uint64 `json:"retire_token,omitempty,string"`
 }
 
@@ -52,8 +52,8 @@ type StockCommand struct {
 	Transfer *lease.Transfer `json:"transfer,omitempty"`
 	// IsRecovery goes with Initialize, and says that another cluster has had the key and passes on no record.
 	IsRecovery bool `json:"recovery,omitempty"`
-	// SurrenderToken goes with Retire, and is drawn for each attempt.
-	SurrenderToken uint64 `json:"surrender_token,omitempty,string"`
+	// LeaseReleaseToken goes with Retire, and is drawn for each attempt.
+	LeaseReleaseToken uint64 `json:"surrender_token,omitempty,string"`
 }
 
 // StopHeight is the last height of a stock key before a planned halt or move.

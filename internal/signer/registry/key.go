@@ -126,7 +126,7 @@ func (k Key) matches(selector string) bool {
 
 // ListPublicKeys returns the set of public keys whose private keys the cluster must hold.
 func (r *Registry) ListPublicKeys() map[chain.PublicKey]bool {
-	publicKeys := map[chain.PublicKey]bool{}
+	publicKeys := make(map[chain.PublicKey]bool, len(r.Keys))
 	for _, key := range r.Keys {
 		if !key.Removed {
 			publicKeys[key.PublicKey] = true

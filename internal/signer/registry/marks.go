@@ -17,7 +17,7 @@ type Mark struct {
 }
 
 // Reset is the change of genesis with which release 0.3.0 took a key to the pinned one. That release could undo the
-// change and repeat it, so a copy of a registry with a Reset may lack later marks. The next pin ends the Reset.
+// change and repeat it, so a copy of a registry with a Reset may lack later marks. A confirmation ends the Reset.
 type Reset struct {
 	// Revision is that of the TrustRoot for which this holds.
 	Revision          uint64     `json:"revision"`
@@ -49,9 +49,19 @@ func (m Mark) IsAboveFirstHeight() bool {
 	return m.HighWaterMark.Height > 1 || m.GetMinimumHeight(chain.Hash{}) > 0
 }
 
-// GetMinimumHeight is Mark.GetMinimumHeight for the pinned genesis of the key with id.
-func (r *Registry) GetMinimumHeight(id protocol.KeyID) int64 {
-	return r.Marks[id].GetMinimumHeight(r.TrustRoots[r.Keys[id].ChainID].GenesisHash)
+// GetMinimumHeights returns the first height that each native key may sign for its pinned genesis, unless that is zero.
+func (r *Registry) GetMinimumHeights() map[protocol.KeyID]int64 {
+	minHeights, isUnconfirmed := map[protocol.KeyID]int64{}, r.FindUnconfirmedPins()
+	for id, key := range r.Keys {
+		height := r.Marks[id].GetMinimumHeight(r.TrustRoots[key.ChainID].GenesisHash)
+		if isUnconfirmed[key.ChainID] {
+			height = UnboundedHeight
+		}
+		if height > 0 && !key.Stock {
+			minHeights[id] = height
+		}
+	}
+	return minHeights
 }
 
 // GetMinimumHeight returns the first height that the statements leave to the chain with genesisHash. That chain's own

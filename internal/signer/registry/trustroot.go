@@ -8,7 +8,7 @@ import (
 
 // TrustRoot is the height from which the replicas verify a chain.
 type TrustRoot struct {
-	// Revision counts the administrator's pins. It is zero for a root that came from an old log or from another cluster.
+	// Revision orders the administrator's pins. It is zero for a root that came from an old log or from another cluster.
 	Revision uint64 `json:"revision"`
 	// AllowsReset makes a replica follow this pin although its log shows blocks of another genesis. Only releases up to
 	// 0.3.0 set it, and a replica may have been stopped since.

@@ -54,16 +54,20 @@ type slot struct {
 }
 
 func getSlot(entry *safety.Entry) *slot {
-	if entry.Attachment == nil {
-		entry.Attachment = &slot{}
+	if entry.UserData == nil {
+		entry.UserData = &slot{}
 	}
-	return entry.Attachment.(*slot)
+	return entry.UserData.(*slot)
 }
 
-func (r *Replica) handleRequest(node *attachment, voteRequest *protocol.VoteRequest) {
+func (r *Replica) handleRequest(node *subscription, voteRequest *protocol.VoteRequest) {
 	request := &request{VoteRequest: *voteRequest, key: node.key, connection: node.connection, arrival: r.now}
 	if err := validateRequest(request); err != nil {
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: err.Error()})
+		return
+	}
+	if len(request.ExtensionSignBytes) > 0 && !node.key.Stock {
+		r.signExtension(request)
 		return
 	}
 	node.key.misses.noteRequest(request.Message)

@@ -37,7 +37,9 @@ type storedChallenge struct {
 	content protocol.AttesterRecord
 }
 
-func (r *Replica) handleChallenge(node *attachment, request *protocol.ChallengeRequest, verified *safety.MajorityRead) {
+func (r *Replica) handleChallenge(
+	node *subscription, request *protocol.ChallengeRequest, verified *safety.MajorityRead,
+) {
 	key := node.key
 	if vetoes := key.listVetoes(verified.Challenge); len(vetoes) > 0 {
 		r.sendControl(node.connection, key.id, protocol.ReplicaControl{Vetoes: vetoes})

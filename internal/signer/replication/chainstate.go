@@ -34,7 +34,7 @@ type chainState struct {
 
 	signBytes protocol.MessageCache[func() []byte]
 
-	// nodes are in the order of attachment. uploaders are those that send certificates unasked.
+	// nodes are in the order of subscription. uploaders are those that send certificates unasked.
 	nodes, uploaders []*chainNode
 	// parkedKeys lists the keys with a request that waits for a certificate. uploadKeys are those that have been asked
 	// for one since the last upload, until nextUploadRequest.
@@ -166,8 +166,8 @@ func (r *Replica) retryParked(state *chainState) {
 	}
 }
 
-// attachParked lets the requests for the slot of entry, which a peer has justified, wait for its signature.
-func (r *Replica) attachParked(key *keyState, entry *safety.Entry) {
+// adoptParked lets the requests for the slot of entry, which a peer has justified, wait for its signature.
+func (r *Replica) adoptParked(key *keyState, entry *safety.Entry) {
 	key.parked = slices.DeleteFunc(key.parked, func(request *request) bool {
 		if request.Position == entry.Position {
 			r.awaitRelease(entry, request)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
@@ -23,6 +24,13 @@ type cachedChallenge struct {
 
 func (c *challengeCache) verifyChallenge(height *proof.Height, encoded []byte) (*proof.Challenge, error) {
 	return c.getOrAddEntry(height, encoded).verify()
+}
+
+// deleteBelow frees the challenges of a halt that has ended. Each takes up to 1 MB.
+func (c *challengeCache) deleteBelow(height int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = slices.DeleteFunc(c.entries, func(entry cachedChallenge) bool { return entry.height.Number() < height })
 }
 
 func (c *challengeCache) getOrAddEntry(height *proof.Height, encoded []byte) cachedChallenge {

@@ -30,7 +30,7 @@ func (s *chainState) getRules() chain.RulesVersion {
 }
 
 // signOwnClaim answers a node that has composed a claim. That has its own signing domain, so a fenced replica may.
-func (r *Replica) signOwnClaim(node *attachment, claim *chain.Claim, cosignerCount int) error {
+func (r *Replica) signOwnClaim(node *subscription, claim *chain.Claim, cosignerCount int) error {
 	key := node.key
 	event := safety.ClaimProposed{Claim: claim, OperatorID: r.chooseOperatorID(key)}
 	for _, peer := range r.peers {

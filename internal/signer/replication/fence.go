@@ -16,8 +16,8 @@ func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) pr
 	reply := protocol.VoteReply{Outcome: outcome, Lock: key.GetProtectionState().Lock}
 	switch group := key.GetGroupAt(request.Height); {
 	case request.Height < r.minimumMarks[key.id].MinHeight:
-		reply.Reason = fmt.Sprintf("request %v is %v: the key may have signed heights below %d for a former genesis",
-			request.Message, outcome, r.minimumMarks[key.id].MinHeight)
+		reply.Reason = fmt.Sprintf("request %v is %v: the key may have signed that height for a former genesis",
+			request.Message, outcome)
 	case outcome != protocol.OutcomeFenced:
 		reply.Reason = fmt.Sprintf("request %v is %v: the mark is %v", request.Message, outcome, key.GetHighWaterMark())
 		if proven := key.chain.GetProvenHeight(); proven > request.Height {
@@ -66,7 +66,7 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 // describeTrustFence returns nil while a connected node of the key is at a height that the replica has verified.
 func describeTrustFence(key *keyState) *protocol.Fence {
 	proven := key.chain.GetProvenHeight()
-	isVerified := func(node *attachment) bool { return node.report != nil && node.report.Height <= proven }
+	isVerified := func(node *subscription) bool { return node.report != nil && node.report.Height <= proven }
 	pinCommand := "signer pin --chain-id " + key.ChainID
 	switch {
 	case key.chain.isRootRefused() && !key.Stock:
@@ -238,7 +238,11 @@ func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *pr
 		fence.Missing = fmt.Sprintf("a halt proof at height %d", report.Height)
 		fence.Remedy = describeProgress(report)
 		// This is no Command, because an empty node of a running chain looks the same.
-		if key.getShownHeight() <= 1 && key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group) {
+		firstHeight := int64(1)
+		if highest := key.chain.highest; highest != nil && highest.Commit() == nil {
+			firstHeight = highest.Number()
+		}
+		if key.getShownHeight() <= firstHeight && key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group) {
 			fence.Remedy += "; if the chain has blocks, connect the node to its peers; " +
 				"only if it has never had one, run `signer confirm-launch`"
 		}

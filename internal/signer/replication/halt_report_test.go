@@ -2,10 +2,12 @@ package replication_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
 
 func TestShowHaltOnceAnyCurrentNodeReportsIt(t *testing.T) {
@@ -39,4 +41,32 @@ func TestShowHaltAfterEveryNodeHasRestarted(t *testing.T) {
 	advanceChain(world, world.Chain.GetHeight()+1)
 	node.sendReport(protocol.Report{})
 	require.False(t, getStatus(replica).ShowsHalt())
+}
+
+func TestNodeIsCurrentOnlyAfterItHasShownWhetherChainIsLive(t *testing.T) {
+	world, cluster := startCluster(t, 1, testKey)
+	wallOrigin := world.Chain.Genesis.Time
+	cluster.Configure = func(config *replication.Config) { config.WallOrigin = wallOrigin }
+	replica := restartAll(cluster, "")[0]
+	advanceChain(world, 2)
+	node := connectNode(replica)
+	getState := func(blockAge time.Duration) protocol.NodeState {
+		now := world.Chain.State.LastBlockID.Timestamp().Sub(wallOrigin) + blockAge
+		return replica.GetKeyStatus(now, node.key.ID()).NodeState
+	}
+	voteAtNextHeight := func() {
+		node.sendFrame(justifyRequest(world, node.key, newPrevote(world.Chain.GetHeight()+1, 0, noBlock)))
+	}
+	require.Equal(t, protocol.NodeCurrent, getState(time.Hour), "the node reports a halt")
+	for range 2 { // A report of a halt discards the progress of the first iteration.
+		node.sendReport(protocol.Report{})
+		require.Equal(t, protocol.NodeCurrent, getState(time.Second))
+		for range 3 {
+			voteAtNextHeight()
+			require.Equal(t, protocol.NodeUnknown, getState(time.Hour))
+		}
+		voteAtNextHeight()
+		require.Equal(t, protocol.NodeCurrent, getState(time.Hour), "progress outweighs the replica's clock")
+		node.sendReport(protocol.Report{Halted: true, MayBeIsolated: true})
+	}
 }

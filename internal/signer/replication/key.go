@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // keyState is all that a replica holds for one key: its safety state, and what serves its nodes.
@@ -35,7 +35,7 @@ type keyState struct {
 	parked     []*request
 	closedSlot closedSlot
 
-	nodes []*attachment
+	nodes []*subscription
 	// relayedReport stands in for the nodes' reports until one of them sends its own.
 	relayedReport *protocol.Report
 	// haltHeight is that of the last confirmed halt that a node has reported, and reportTime the time of any last report.

@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // logState is what a snapshot holds.
@@ -66,11 +66,11 @@ func encodeBatch(batch *batch) *signerpb.LogBatch {
 		issued[index].Key, issued[index].Position = uint64(vote.key.id), vote.entry.Position.ToProto()
 		wire.Issued[index] = &issued[index]
 	}
-	var attachments protocol.AttachmentTable
+	var chainData protocol.ChainDataTable
 	for _, key := range batch.keys {
-		wire.Keys = append(wire.Keys, encodeKey(key, &attachments))
+		wire.Keys = append(wire.Keys, encodeKey(key, &chainData))
 	}
-	wire.Shared = attachments.Values
+	wire.Shared = chainData.Values
 	for _, certificate := range batch.certificates {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
@@ -89,9 +89,9 @@ func encodeBatch(batch *batch) *signerpb.LogBatch {
 	return wire
 }
 
-func encodeKey(key *keyState, attachments *protocol.AttachmentTable) *signerpb.LogKey {
+func encodeKey(key *keyState, chainData *protocol.ChainDataTable) *signerpb.LogKey {
 	wire := key.ToProto()
-	wire.Attachments = attachments.AddAttachments(key.GetMigration())
+	wire.ChainData = chainData.AddChainData(key.GetMigration())
 	wire.StopHeight = key.leaseStop.Height
 	wire.StopClearedHeight = key.leaseStop.ClearedHeight
 	wire.RecoveryHeight = key.recoveryHeight
@@ -126,10 +126,10 @@ func (s *logState) replayKeys(wire *signerpb.LogBatch) error {
 		}
 		s.getRecord(protocol.KeyID(issued.GetKey())).ReplayIssued(position)
 	}
-	attachments := &protocol.AttachmentTable{Values: wire.GetShared()}
+	chainData := &protocol.ChainDataTable{Values: wire.GetShared()}
 	for _, state := range wire.GetKeys() {
 		key := s.getRecord(protocol.KeyID(state.GetKey()))
-		if err := errors.Join(key.ReplayState(state), key.ReplayAttachments(attachments, state.Attachments)); err != nil {
+		if err := errors.Join(key.ReplayState(state), key.ReplayChainData(chainData, state.ChainData)); err != nil {
 			return err
 		}
 		key.leaseStop = lease.Stop{Height: state.GetStopHeight(), ClearedHeight: state.GetStopClearedHeight()}

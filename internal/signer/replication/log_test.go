@@ -60,7 +60,7 @@ func TestDamagedLogIsRefused(t *testing.T) {
 	config := replication.Config{Count: 1, ProcessNonce: 1, Identity: chain.Hash{1}}
 	signertest.SetReplicaKey(&config, "replica")
 	for expected, batch := range map[string]*signerpb.LogBatch{
-		"format version 4": {Version: protocol.LogVersion + 1},
+		"format version 5": {Version: protocol.LogVersion + 1},
 		"after mark":       {Keys: []*signerpb.LogKey{{Mark: &chainpb.Position{Height: 2}}, {Mark: low}}},
 		"height -1":        {Keys: []*signerpb.LogKey{{Mark: invalid}}},
 		"message position": {Votes: []*signerpb.LogVote{{}}},

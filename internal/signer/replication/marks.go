@@ -29,8 +29,8 @@ func (k *keyState) hasMarkAboveChain() bool {
 // SetMinimumMarks raises the marks of native keys, also of those that are added later, to the configured ones.
 func (r *Replica) SetMinimumMarks(marks map[protocol.KeyID]MinimumMark) {
 	r.minimumMarks = marks
-	for id := range marks {
-		if key := r.findKey(id); key != nil && !key.Stock {
+	for _, key := range r.activeKeys {
+		if !key.Stock {
 			r.applyMinimumMark(key)
 		}
 	}

@@ -67,7 +67,9 @@ func (r *Replica) handleJoin(peer *peer, identity chain.Hash, join protocol.Join
 	if key == nil {
 		return
 	}
-	key.noteJoinLock(peer.index, join.ProtectionState.Lock)
+	if key.Stock {
+		key.peerLocks.NoteJoined(peer.index, join.ProtectionState.Lock)
+	}
 	effects, err := key.Apply(safety.JoinReceived{Index: peer.index, Identity: identity, Join: join})
 	if err != nil {
 		key.trustError = fmt.Errorf("%w: replica %d: %w", errForeignGenesis, peer.index, err)

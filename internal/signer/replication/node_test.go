@@ -25,7 +25,7 @@ func newHello(world *signertest.World) *protocol.Hello {
 	return &protocol.Hello{GenesisHash: world.Chain.State.GenesisHash}
 }
 
-// connectNode attaches a node of the cluster's first key, which reports a halt at the chain's height.
+// connectNode subscribes a node of the cluster's first key, which reports a halt at the chain's height.
 func connectNode(process *signertest.Process) *testNode {
 	node := &testNode{process: process, key: process.Cluster.Keys[0]}
 	node.connection = process.Open(func(frame *protocol.ReplicaFrame) {

@@ -12,11 +12,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-// MaxNodesPerKey bounds the connections that are attached to one key.
+// MaxNodesPerKey bounds the connections that are subscribed to one key.
 const MaxNodesPerKey = 32
 
 var (
-	errDetached       = errors.New("connection is not attached")
+	errNotSubscribed  = errors.New("connection is not subscribed")
 	errUnpinned       = errors.New("chain has no trust root")
 	errForeignGenesis = errors.New("genesis differs from the trust root")
 )
@@ -24,8 +24,8 @@ var (
 // ConnectionID names an authenticated connection of a node. IDs are never reused.
 type ConnectionID uint64
 
-// attachment ties a connection to one key.
-type attachment struct {
+// subscription ties a connection to one key.
+type subscription struct {
 	connection ConnectionID
 	key        *keyState
 	// isNode is false for a client that follows no chain, such as a probe.
@@ -35,6 +35,8 @@ type attachment struct {
 	node *chainNode
 	// height is that of the node's last request or report.
 	height int64
+	// progress restarts with each report of a halt.
+	progress requestProgress
 }
 
 // HandleNodeFrame is VerifyNodeFrame followed by HandleVerifiedFrame.
@@ -46,7 +48,7 @@ func (r *Replica) HandleNodeFrame(now time.Duration, connection ConnectionID, fr
 func (r *Replica) HandleVerifiedFrame(now time.Duration, connection ConnectionID, verified VerifiedFrame) {
 	r.now = now
 	frame := verified.frame
-	node, err := r.getAttachment(connection, frame)
+	node, err := r.getSubscription(connection, frame)
 	if err == nil {
 		err = r.applyProofs(node.key, &verified)
 	}
@@ -67,6 +69,7 @@ func (r *Replica) HandleVerifiedFrame(now time.Duration, connection ConnectionID
 	}
 	for index := range frame.Requests {
 		node.height = frame.Requests[index].Height
+		node.progress.observeRequest(node.height)
 		r.handleRequest(node, &frame.Requests[index])
 	}
 }
@@ -125,7 +128,7 @@ func (r *Replica) CloseConnection(connection ConnectionID) {
 	delete(r.connections, connection)
 }
 
-func (r *Replica) getAttachment(connection ConnectionID, frame *protocol.NodeFrame) (*attachment, error) {
+func (r *Replica) getSubscription(connection ConnectionID, frame *protocol.NodeFrame) (*subscription, error) {
 	key := r.findKey(frame.Key)
 	if key == nil {
 		return nil, fmt.Errorf("unknown key %v: check the public key and the chain ID", frame.Key)
@@ -140,16 +143,16 @@ func (r *Replica) getAttachment(connection ConnectionID, frame *protocol.NodeFra
 		}
 	}
 	if !hasHello {
-		return nil, fmt.Errorf("%w: it has sent no hello for key %v", errDetached, frame.Key)
+		return nil, fmt.Errorf("%w: it has sent no hello for key %v", errNotSubscribed, frame.Key)
 	}
-	return r.attachNode(connection, key, frame.Control.Hello)
+	return r.subscribeNode(connection, key, frame.Control.Hello)
 }
 
-func (r *Replica) attachNode(connection ConnectionID, key *keyState, hello *protocol.Hello) (*attachment, error) {
+func (r *Replica) subscribeNode(connection ConnectionID, key *keyState, hello *protocol.Hello) (*subscription, error) {
 	if len(key.nodes) == MaxNodesPerKey {
 		return nil, fmt.Errorf("key %v has %d connections, which is the limit", key.id, MaxNodesPerKey)
 	}
-	node := &attachment{connection: connection, key: key, isNode: !hello.GenesisHash.IsZero(), isStandby: hello.Standby}
+	node := &subscription{connection: connection, key: key, isNode: !hello.GenesisHash.IsZero(), isStandby: hello.Standby}
 	if node.isNode {
 		if key.Stock {
 			return nil, fmt.Errorf("key %v is for a stock CometBFT node", key.id)
@@ -165,13 +168,13 @@ func (r *Replica) attachNode(connection ConnectionID, key *keyState, hello *prot
 	return node, nil
 }
 
-// detachNode ends one attachment of a connection that stays open.
-func (r *Replica) detachNode(node *attachment) {
+// unsubscribeNode ends one subscription of a connection that stays open.
+func (r *Replica) unsubscribeNode(node *subscription) {
 	node.key.nodes = slices.DeleteFunc(node.key.nodes, node.isSame)
-	if shared := node.node; shared != nil && len(shared.attachments) == 1 {
+	if shared := node.node; shared != nil && len(shared.subscriptions) == 1 {
 		r.removeChainNode(node.key.chain, shared)
 	} else if shared != nil {
-		shared.attachments = slices.DeleteFunc(shared.attachments, node.isSame)
+		shared.subscriptions = slices.DeleteFunc(shared.subscriptions, node.isSame)
 	}
 	r.connections[node.connection] = slices.DeleteFunc(r.connections[node.connection], node.isSame)
 	if len(r.connections[node.connection]) == 0 {
@@ -179,9 +182,13 @@ func (r *Replica) detachNode(node *attachment) {
 	}
 }
 
-func (a *attachment) isSame(other *attachment) bool { return a == other }
+func (s *subscription) isSame(other *subscription) bool { return s == other }
 
-func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) error {
+func (s *subscription) reportsHalt() bool {
+	return s.report != nil && s.report.Halted && !s.report.MayBeSlow
+}
+
+func (r *Replica) handleNodeControl(node *subscription, verified *VerifiedFrame) error {
 	key, control := node.key, verified.frame.Control
 	if control.Read != nil {
 		defer r.handleRead(node, control.Read)
@@ -197,8 +204,11 @@ func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) e
 			key.plannedHeight = 0
 		}
 		node.report, node.height, key.reportTime = report, report.Height, r.now
-		if report.Halted && !report.MayBeSlow && !report.MayBeIsolated {
-			key.haltHeight = report.Height
+		if node.reportsHalt() {
+			node.progress = requestProgress{}
+			if !report.MayBeIsolated {
+				key.haltHeight = report.Height
+			}
 		}
 		key.chain.reportedHeight = max(key.chain.reportedHeight, report.Height)
 		key.relayedReport = nil
@@ -228,7 +238,7 @@ func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) e
 }
 
 // handleRead answers with the state as it is now, once that is durable.
-func (r *Replica) handleRead(node *attachment, read *protocol.Read) {
+func (r *Replica) handleRead(node *subscription, read *protocol.Read) {
 	frame := r.newStatusFrame(node, r.buildKeyStatus(node.key))
 	frame.Control.ReadID = read.ID
 	if read.Votes {
@@ -271,7 +281,7 @@ func (r *Replica) pushStatuses() {
 	r.changedKeys = r.changedKeys[:0]
 }
 
-func (r *Replica) newStatusFrame(node *attachment, status *protocol.KeyStatus) *protocol.ReplicaFrame {
+func (r *Replica) newStatusFrame(node *subscription, status *protocol.KeyStatus) *protocol.ReplicaFrame {
 	r.statusVersion++
 	control := &protocol.ReplicaControl{Status: status, StatusVersion: r.statusVersion, Upload: getUploadPolicy(node)}
 	return &protocol.ReplicaFrame{Key: node.key.id, Control: control}
@@ -286,5 +296,6 @@ func (r *Replica) sendControl(connection ConnectionID, key protocol.KeyID, contr
 }
 
 func (r *Replica) sendError(connection ConnectionID, key protocol.KeyID, err error) {
-	r.sendControl(connection, key, protocol.ReplicaControl{Error: err.Error(), NeedsHello: errors.Is(err, errDetached)})
+	needsHello := errors.Is(err, errNotSubscribed)
+	r.sendControl(connection, key, protocol.ReplicaControl{Error: err.Error(), NeedsHello: needsHello})
 }

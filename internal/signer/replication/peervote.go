@@ -74,7 +74,7 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 		}
 		return
 	}
-	key.notePeerLock(vote.Lock)
+	key.peerLocks.NoteShown(vote.Lock, key.GetHighWaterMark())
 	entry := key.FindEntry(vote.Position)
 	mayHaveLost := entry != nil && !entry.IsIssued() && entry.SignPayload != vote.SignPayload && key.Stock
 	switch {
@@ -105,7 +105,7 @@ func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *pro
 		r.refuseVote(key, sender, vote, decision.Refusal)
 		return
 	}
-	if key.hasMissedLock(&vote.AcceptRequest) {
+	if key.Stock && key.getLockRule().HasMissedLock(&vote.AcceptRequest) {
 		r.refuseVote(key, sender, vote, protocol.OutcomeLocked)
 		return
 	}
@@ -119,7 +119,7 @@ func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *pro
 		key.noteAcknowledgement(sender, vote, entry)
 	}
 	r.retryDeferred(key)
-	r.attachParked(key, entry)
+	r.adoptParked(key, entry)
 }
 
 func (r *Replica) refuseVote(key *keyState, sender safety.Sender, vote *protocol.PeerVote, refusal protocol.Outcome) {

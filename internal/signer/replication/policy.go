@@ -60,15 +60,13 @@ func (r nativePolicy) startKey(key *keyState) {
 
 func (nativePolicy) validateRequest(request *request) error {
 	switch {
-	case len(request.ExtensionSignBytes) > 0:
-		return fmt.Errorf("request %v has a vote extension, which only a stock key signs", request.Position)
 	case request.Block.IsNil() && request.Block.Time != 0:
 		return fmt.Errorf("nil vote %v has timestamp %d, expected 0", request.Position, request.Block.Time)
 	case request.Step == chain.StepPrevote && request.ProofOfLockRound > request.Round:
 		return fmt.Errorf("prevote %v has proof-of-lock round %d, expected at most %d",
 			request.Position, request.ProofOfLockRound, request.Round)
 	}
-	return nil
+	return validateExtension(request)
 }
 
 // handleClosedSlot refuses at once, because the node must move on, and can still use a signature that follows.

@@ -32,7 +32,7 @@ func prepareSignatures(tasks []*SignatureTask, entry *safety.Entry, request *req
 			message, chainID := entry.Message, key.ChainID
 			return sync.OnceValue(func() []byte { return message.SignBytes(chainID) })
 		})
-		slot.task = &SignatureTask{signer: key.signer, getSignBytes: getSignBytes}
+		slot.task = &SignatureTask{signer: key.chooseSigner(entry.Message), getSignBytes: getSignBytes}
 		tasks = append(tasks, slot.task)
 	}
 	if signBytes := request.ExtensionSignBytes; request.hasExtensionOf(entry) && request.extensionTask == nil {
@@ -95,7 +95,7 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 		r.pending.addIssued(key, entry)
 	}
 	// The log may have been read from pages whose sync failed, so a replayed vote waits for releaseReplayed.
-	if entry.Attachment == nil || !r.hasWritten || !key.policy.prepareRelease(key, entry) {
+	if entry.UserData == nil || !r.hasWritten || !key.policy.prepareRelease(key, entry) {
 		return true
 	}
 	slot := getSlot(entry)
@@ -136,7 +136,7 @@ func (r *Replica) releaseReplayed() {
 
 // returnIssued sends a node the signatures at the mark's height that it lacks. A fenced replica may do so too,
 // because a vote that a majority once held is the only one that its slot will ever have.
-func (r *Replica) returnIssued(node *attachment, known []chain.Position) {
+func (r *Replica) returnIssued(node *subscription, known []chain.Position) {
 	key := node.key
 	for entry := range key.ListEntries() {
 		if entry.IsIssued() && entry.Height == key.GetHighWaterMark().Height && key.signer != nil &&

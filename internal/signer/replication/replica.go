@@ -65,7 +65,7 @@ type Replica struct {
 	logState
 	// activeKeys lists the records that AddKey has described.
 	activeKeys   []*keyState
-	connections  map[ConnectionID][]*attachment
+	connections  map[ConnectionID][]*subscription
 	peers        []*peer
 	minimumMarks map[protocol.KeyID]MinimumMark
 	// verifiers maps the ID of each active key of a Haltsafe chain to its *keyVerifier.
@@ -147,7 +147,7 @@ func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Repli
 		process:     newProcess(config),
 		operatorID:  config.OperatorID,
 		pending:     &batch{isRequired: true},
-		connections: map[ConnectionID][]*attachment{},
+		connections: map[ConnectionID][]*subscription{},
 	}
 	r.logState = newLogState(&r.process)
 	for index := range config.Count {
@@ -227,12 +227,12 @@ func (r *Replica) RemoveKey(id protocol.KeyID) {
 		return
 	}
 	for _, node := range slices.Clone(key.nodes) {
-		r.sendError(node.connection, id, fmt.Errorf("%w: key %v has been removed", errDetached, id))
-		r.detachNode(node)
+		r.sendError(node.connection, id, fmt.Errorf("%w: key %v has been removed", errNotSubscribed, id))
+		r.unsubscribeNode(node)
 	}
 	r.mustApply(key, safety.Fenced{Reason: "the key was removed"})
 	r.verifiers.Delete(id)
-	key.signer = nil
+	key.signer, key.claimSigner = nil, nil
 	key.chain = nil
 	key.reads = nil
 	key.trustError = nil

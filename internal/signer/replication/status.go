@@ -25,8 +25,8 @@ func (r *Replica) GetStatusOfKeys(now time.Duration, ids []protocol.KeyID) proto
 	}
 	for _, id := range ids {
 		if key := r.GetKeyStatus(now, id); key != nil {
-			if len(ids) > protocol.MaxKeysWithAttachments {
-				key.Migration, key.PendingClaims = key.Migration.WithoutAttachments(), nil
+			if len(ids) > protocol.MaxKeysWithChainData {
+				key.Migration, key.PendingClaims = key.Migration.WithoutChainData(), nil
 			}
 			status.Keys = append(status.Keys, key)
 		}
@@ -42,7 +42,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 		return nil
 	}
 	status := r.buildKeyStatus(key)
-	status.Missed, status.NodeState = slices.Clone(key.missed), key.getNodeState()
+	status.Missed, status.NodeState = slices.Clone(key.missed), key.getNodeState(r.config.WallOrigin.Add(now))
 	for _, node := range key.nodes {
 		if node.isNode || key.Stock {
 			status.Nodes = append(status.Nodes, protocol.NodeProgress{Connection: uint64(node.connection), Height: node.height})
@@ -114,28 +114,6 @@ func (k *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 	return highest, isHalted
 }
 
-// getNodeState returns the state of the most advanced Haltsafe node. A silent one may be sending its requests to
-// another replica, so only one that reports a halt at an old height is known to be behind.
-func (k *keyState) getNodeState() protocol.NodeState {
-	minHeight := max(k.getHeight(), k.chain.GetProvenHeight()) - protocol.MaxNodeLag
-	var hasHaltedNode, hasSilentNode bool
-	for _, node := range k.nodes {
-		switch {
-		case !node.isNode:
-		case node.height >= max(minHeight, 1):
-			return protocol.NodeCurrent
-		case node.report != nil && node.report.Halted:
-			hasHaltedNode = true
-		default:
-			hasSilentNode = true
-		}
-	}
-	if hasHaltedNode && !hasSilentNode {
-		return protocol.NodeBehind
-	}
-	return protocol.NodeUnknown
-}
-
 // haltDetectionDelay bounds the time for which a node that has restarted in a halt reports none.
 const haltDetectionDelay = 15 * time.Second
 
@@ -149,7 +127,7 @@ func (k *keyState) describeHalt(now time.Duration) (isHalted *bool, mayBeIsolate
 			continue
 		}
 		reportCount++
-		if report.Halted && !report.MayBeSlow && (isEveryNodeHalted || report.Height >= k.getHeight()) {
+		if node.reportsHalt() && (isEveryNodeHalted || report.Height >= k.getHeight()) {
 			haltedCount++
 			if report.MayBeIsolated {
 				isolatedCount++
@@ -166,7 +144,7 @@ func (k *keyState) describeHalt(now time.Duration) (isHalted *bool, mayBeIsolate
 func (k *keyState) isBlockedByPendingClaim() bool {
 	return slices.ContainsFunc(
 		k.nodes,
-		func(node *attachment) bool { return node.report != nil && node.report.BlockedByPendingClaim },
+		func(node *subscription) bool { return node.report != nil && node.report.BlockedByPendingClaim },
 	)
 }
 

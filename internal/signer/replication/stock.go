@@ -1,19 +1,14 @@
 package replication
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/libs/protoio"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // stockPolicy serves unmodified CometBFT nodes, one at a time, under a lease.
@@ -29,19 +24,7 @@ func (stockPolicy) validateRequest(request *request) error {
 	}
 	request.Needs = protocol.Ranks{}
 	request.key.holder.NoteRequest(request.StockNode, request.Message)
-	if len(request.ExtensionSignBytes) == 0 {
-		return nil
-	}
-	var extension cmtproto.CanonicalVoteExtension
-	if err := protoio.UnmarshalDelimited(request.ExtensionSignBytes, &extension); err != nil {
-		return fmt.Errorf("decode the extension of %v: %w", request.Position, err)
-	}
-	expected := cmttypes.VoteExtensionSignBytes(request.key.ChainID,
-		&cmtproto.Vote{Height: request.Height, Round: request.Round, Extension: extension.Extension})
-	if request.Step != chain.StepPrecommit || request.Block.IsNil() || !bytes.Equal(expected, request.ExtensionSignBytes) {
-		return fmt.Errorf("extension sign bytes do not belong to %v", request.Message)
-	}
-	return nil
+	return validateExtension(request)
 }
 
 // admitRequest applies the lease, and the choice of the active node, to a request that a member could accept.
@@ -52,19 +35,21 @@ func (r stockPolicy) admitRequest(request *request) bool {
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: reason})
 		return false
 	}
-	switch decision := r.refreshHolder(request.key).DecideRequest(request.applyLock()); {
+	holder := r.refreshHolder(request.key)
+	lockRule := request.key.getLockRule()
+	switch decision := holder.DecideRequest(lockRule.ApplyLock(&request.AcceptRequest)); {
 	case decision.Verdict == lease.VerdictHold:
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
 	case decision.Verdict != lease.VerdictSign:
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: decision.Reason})
-	case request.lacksSubstitute():
+	case lockRule.LacksSubstitute(&request.AcceptRequest, request.ReachesPeerPort, request.key.FindEntry):
 		request.key.refusedPrevote = request.Position
 		r.refuseRequest(request,
 			protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: "the key has precommitted another block"})
-	case r.now < request.getTakeoverTime() && !decision.IsElectionVote:
+	case r.now < request.getTakeoverTime() && !decision.IsUntagged:
 		r.deferRequest(request)
 	default:
-		request.Message, request.ProofOfLockRound = decision.Message, request.getKnownLockRound()
+		request.Message, request.ProofOfLockRound = decision.Message, lockRule.GetKnownLockRound(request.Position)
 		return true
 	}
 	return false
@@ -92,7 +77,7 @@ func (r stockPolicy) isAbandoned(key *keyState, _ *safety.Entry, refusalCount in
 // getTakeoverTime returns the time from which a stock request may be accepted.
 func (q *request) getTakeoverTime() time.Duration {
 	message := q.Message
-	if q.applyLock() != message {
+	if q.key.getLockRule().ApplyLock(&q.AcceptRequest) != message {
 		// The node lacks the lock, so it waits as one that lacks the block.
 		message.Block = chain.BlockID{}
 	}
@@ -107,7 +92,8 @@ func (r stockPolicy) noteAccepted(key *keyState, entry *safety.Entry) {
 func (stockPolicy) noteSplit(key *keyState, own, other *protocol.AcceptRequest) {
 	key.holder.NoteSplit(own.StockNode, other.StockNode)
 	if other.Step == chain.StepPrecommit && !other.Block.IsNil() {
-		key.notePeerLock(protocol.Lock{Height: other.Height, Round: other.Round, Block: other.Block})
+		lock := protocol.Lock{Height: other.Height, Round: other.Round, Block: other.Block}
+		key.peerLocks.NoteShown(lock, key.GetHighWaterMark())
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // SetExportedKeys retires the stock keys that have left according to the configuration, which a replaced replica has
@@ -28,8 +28,8 @@ func (r *Replica) retireStockKey(key *keyState, token uint64) {
 	holder := r.refreshHolder(key)
 	key.isRecordComplete = token != 0 && (key.isRecordComplete || holder.GetStatus().HasHeldLease())
 	key.retireToken = token
-	holder.SurrenderLease(token, key.GetLatestGroup().GetIncarnations())
-	r.mustApply(key, safety.LeaseSurrendered{})
+	holder.ReleaseLease(token, key.GetLatestGroup().GetIncarnations())
+	r.mustApply(key, safety.LeaseReleased{})
 }
 
 func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
@@ -45,11 +45,11 @@ func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 		return holder.ResumeKey(*command.Resume)
 	case command.Retire != nil:
 		// The command line of 0.3.0 does not check this before an export.
-		if command.SurrenderToken != 0 && key.recoveryHeight > 0 && !key.IsRetired(key.GetLatestGroup()) {
+		if command.LeaseReleaseToken != 0 && key.recoveryHeight > 0 && !key.IsRetired(key.GetLatestGroup()) {
 			return fmt.Errorf("key %v cannot leave: no commit has a precommit that it has signed since its recovery",
 				key.PublicKey)
 		}
-		r.retireStockKey(key, command.SurrenderToken)
+		r.retireStockKey(key, command.LeaseReleaseToken)
 	case !command.TakeOver: // a stock key claims by itself
 		return errors.New("command has no operation for a stock key")
 	}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // leaseRepeatInterval spaces the repetitions of an unchanged lease message. A new link gets it at once, but a
@@ -23,7 +23,8 @@ const (
 
 // stockKeyState is the volatile state that only a stock key has.
 type stockKeyState struct {
-	holder *lease.Holder
+	holder      *lease.Holder
+	claimSigner lease.ClaimSigner
 	// sentLease is the holder's message that the peers got at sentLeaseTime.
 	sentLease     lease.Message
 	sentLeaseTime time.Duration
@@ -45,10 +46,7 @@ type stockKeyState struct {
 	retireToken uint64
 	// isChainIndependent is that of protocol.StockStatus.
 	isChainIndependent bool
-	// peerLock is the highest that a refusal or a split slot has shown.
-	peerLock protocol.Lock
-	// joinLocks has, by replica index, the lock in the last reply to a Join.
-	joinLocks [protocol.MaxReplicas]protocol.Lock
+	peerLocks          safety.PeerLocks
 	// refusedPrevote is the last one that has broken the lock, and had no substitute.
 	refusedPrevote chain.Position
 	// deferred holds the requests of the passive nodes.
@@ -66,7 +64,7 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	isComplete, machine := key.GetProvenance() == protocol.ProvenanceComplete, key.GetMachines()[index]
 	state := lease.Replica{
 		Index: index, Count: r.config.Count, Incarnation: group.GetIncarnations()[index], Epoch: group.GetEpoch(),
-		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC, ClaimFloor: key.claimFloor,
+		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC, ClaimFloor: key.claimFloor, SignClaim: key.claimSigner,
 		EpochNumber: key.GetEpochNumber(), Witnesses: r.config.Witnesses, HasNodes: key.hasNodes,
 		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count) &&
 			key.durableEpochNumber == key.GetEpochNumber(),
@@ -94,8 +92,8 @@ func (r *Replica) advanceLease(key *keyState) {
 		return
 	}
 	for range 2 { // out of one epoch, and into the next
-		if charter, isChanged := r.refreshHolder(key).AdvanceEpoch(r.now); isChanged {
-			r.followCharter(key, charter)
+		if epochConfig, isChanged := r.refreshHolder(key).AdvanceEpoch(r.now); isChanged {
+			r.followEpochConfig(key, epochConfig)
 		}
 	}
 	if number := key.GetEpochNumber(); number != key.writtenEpochNumber {
@@ -134,9 +132,9 @@ func (r *Replica) repeatLease(peer *peer, key *keyState) {
 	}
 }
 
-func (r *Replica) followCharter(key *keyState, charter lease.Charter) {
-	if charter.Epoch != 0 {
-		r.mustApply(key, safety.EpochEntered{Charter: charter})
+func (r *Replica) followEpochConfig(key *keyState, epochConfig lease.EpochConfig) {
+	if epochConfig.Epoch != 0 {
+		r.mustApply(key, safety.EpochEntered{EpochConfig: epochConfig})
 		return
 	}
 	r.mustApply(key, safety.Fenced{Reason: "the replicas must agree on a new tag"})
@@ -162,7 +160,7 @@ func (r *Replica) applyTerms(key *keyState, previous, terms lease.Terms) {
 		r.emitEvent(key, EventLeased, fmt.Sprintf("from height %d", terms.Held.First))
 	}
 	if terms.Boundary != previous.Boundary {
-		r.mustApply(key, safety.Resumed{Boundary: terms.Boundary, PeerLocks: key.joinLocks[:]})
+		r.mustApply(key, safety.Resumed{Boundary: terms.Boundary, PeerLocks: key.peerLocks.Joined[:]})
 	}
 }
 
@@ -173,7 +171,8 @@ func (r *Replica) handleStockControl(peer *peer, control *protocol.PeerControl) 
 			// The peer may have ignored the last message, because it did not have the key yet.
 			previous := r.refreshHolder(key).GetPeerProcess(peer.index)
 			// A retired replica names no process, so beside a clone each of its replies would cause another.
-			isEitherRetired := message.Founder == lease.Founder{} || key.sentLease.Founder == lease.Founder{}
+			isEitherRetired := message.InitialMember == lease.InitialMember{} ||
+				key.sentLease.InitialMember == lease.InitialMember{}
 			if !peer.isAlive(previous, r.now) && !isEitherRetired {
 				r.repeatLease(peer, key)
 			}
@@ -212,6 +211,22 @@ func (r *Replica) SetAttachedReplicas(hasNodes map[protocol.KeyID][protocol.MaxR
 	}
 }
 
+// SetClaimSigner completes AddKey for a stock key that this replica holds.
+func (r *Replica) SetClaimSigner(id protocol.KeyID, signer lease.ClaimSigner) {
+	if key := r.findKey(id); key != nil && key.Stock {
+		key.claimSigner = signer
+	}
+}
+
+// chooseSigner returns a signer with the epoch's nonce if message is a nonce claim.
+func (k *keyState) chooseSigner(message chain.Message) Signer {
+	if k.claimSigner == nil || message.Step != chain.StepPrecommit || !lease.IsNonceClaimTimestamp(message.Block.Time) {
+		return k.signer
+	}
+	signer, salt := k.claimSigner, k.holder.GetClaimSalt()
+	return func(signBytes []byte) chain.Signature { return signer(salt, signBytes) }
+}
+
 // SetClaimFloors gives the floors that the configuration holds.
 func (r *Replica) SetClaimFloors(floors map[protocol.KeyID]lease.ClaimFloor) {
 	for _, key := range r.activeKeys {
@@ -231,7 +246,7 @@ func (r *Replica) SetStopHeights(heights map[protocol.KeyID]protocol.StopHeight)
 func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *lease.Observation) (awaitsHalt bool) {
 	r.now = now
 	keys := r.listWatchedKeys(chainID)
-	var fencedPower int64
+	var ownPower, fencedPower int64
 	isOwn := map[chain.PublicKey]bool{}
 	for _, key := range keys {
 		isOwn[key.PublicKey] = true
@@ -240,6 +255,7 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 			continue
 		}
 		r.noteMissedCommits(key, observation.Commits)
+		ownPower += observation.Powers[key.PublicKey]
 		if !key.holder.IsLeased(observation.Height+1) || !key.sentLease.HasMajority {
 			fencedPower += observation.Powers[key.PublicKey]
 		}
@@ -247,6 +263,9 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 	isIndependent := observation != nil && observation.IsLiveWithout(isOwn)
 	for _, key := range keys {
 		key.isChainIndependent = isIndependent
+		if observation != nil {
+			key.holder.SetMinorPower(3*ownPower < observation.TotalPower)
+		}
 		key.holder.SetBlocked(fencedPower > 0 && 3*fencedPower >= observation.TotalPower)
 		r.advanceLease(key)
 		awaitsHalt = awaitsHalt || key.holder.MayObserveHalt()

@@ -14,38 +14,23 @@ import (
 
 // isLockablePrevote reports whether position is a stock key's prevote slot that a lock can precede.
 func (k *keyState) isLockablePrevote(position chain.Position) bool {
-	return k.Stock && position.Step == chain.StepPrevote && position.Round > 0
+	return k.Stock && safety.IsLockablePrevote(position)
 }
 
-// getHighestLock returns the highest known lock at the height of a prevote. One of a later round counts, because it may
-// have replaced an earlier one, and its polka shows that no other block was decided before. It goes with an
-// acknowledgement, so a replica that counts a majority for a prevote knows that majority's locks.
-func (k *keyState) getHighestLock(position chain.Position) (highest protocol.Lock) {
+// getHighestLock returns the lock that goes with an acknowledgement of position, so that a replica that counts a
+// majority for a prevote knows that majority's locks.
+func (k *keyState) getHighestLock(position chain.Position) protocol.Lock {
 	if !k.isLockablePrevote(position) {
-		return highest
+		return protocol.Lock{}
 	}
-	for _, lock := range append(k.joinLocks[:], k.peerLock, k.GetProtectionState().Lock) {
-		if lock.Height == position.Height && lock.IsAbove(highest) {
-			highest = lock
-		}
-	}
-	return highest
+	return k.getLockRule().GetHighestLock(position.Height)
 }
 
-// lacksJustification reports whether vote conflicts with a lock that was not considered when it was accepted, and no
-// node in waiters that may ignore that lock requests the same block.
+// lacksJustification reports whether vote needs a justification that none of waiters gives.
 func (k *keyState) lacksJustification(vote *protocol.AcceptRequest, waiters []*request) bool {
-	if !k.isLockablePrevote(vote.Position) {
-		return false
-	}
-	lock := k.getHighestLock(vote.Position)
-	if !k.breaksLock(vote, lock) || vote.StockNode != 0 && vote.ProofOfLockRound >= lock.Round {
-		return false
-	}
-	return !slices.ContainsFunc(waiters, func(waiter *request) bool {
-		return waiter.Position == vote.Position && waiter.Block.Hash == vote.Block.Hash &&
-			!k.breaksLock(&waiter.AcceptRequest, lock)
-	})
+	rule := k.getLockRule()
+	return k.Stock && rule.LacksJustification(vote) &&
+		!slices.ContainsFunc(waiters, func(waiter *request) bool { return rule.IsJustifiedBy(vote, &waiter.AcceptRequest) })
 }
 
 // noteAcknowledgement counts vote for entry. Two replicas that have each checked their lock are a majority, so no

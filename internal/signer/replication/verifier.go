@@ -135,6 +135,7 @@ func (v *chainVerifier) verifyHeight(encoded []byte, now time.Time) (height *pro
 	if index, found := v.searchHeight(height.Number()); !found {
 		heights := slices.Insert(slices.Clone(v.heights), index, height)
 		v.heights = heights[max(0, len(heights)-maxCachedHeights):]
+		v.challenges.deleteBelow(height.Number() - 1)
 	}
 	return height, nil
 }

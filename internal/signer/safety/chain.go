@@ -56,6 +56,9 @@ func (c *Chain) AddHeight(height *proof.Height) bool {
 	c.current = newHeightProgress(number)
 	if commit := height.Commit(); commit != nil {
 		c.previous.addQuorum(commit.Message)
+	} else {
+		// The heights below the first belong to the chain that this one continues, and are closed.
+		c.previous = c.current
 	}
 	c.dropSettledClaims(height)
 	return true

@@ -2,8 +2,8 @@ package safety
 
 import (
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // Membership is a process's standing in a group.

@@ -20,9 +20,9 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // Process describes one run of a replica. It is shared by all keys, and immutable once one is active.

@@ -7,12 +7,12 @@ import (
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
-// ToProto returns the durable part of the state, except for the attachments of its migration.
+// ToProto returns the durable part of the state, except for the chain data of its migration.
 func (k *KeyState) ToProto() *signerpb.LogKey {
 	state, genesisHash := k.record.state, k.GetGenesisHash()
 	wire := &signerpb.LogKey{
@@ -47,7 +47,7 @@ func (k *KeyState) ToProto() *signerpb.LogKey {
 		wire.Machines = append(wire.Machines, k.machines[index][:])
 	}
 	if k.migration.Claim != nil {
-		wire.Migration = protocol.EncodeJSON(k.migration.WithoutAttachments())
+		wire.Migration = protocol.EncodeJSON(k.migration.WithoutChainData())
 	}
 	return wire
 }
@@ -121,9 +121,9 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	return errors.Join(errs...)
 }
 
-// ReplayAttachments completes the migration of the last ReplayState.
-func (k *KeyState) ReplayAttachments(table *protocol.AttachmentTable, indexes []uint32) error {
-	return table.RestoreAttachments(k.migration, indexes)
+// ReplayChainData completes the migration of the last ReplayState.
+func (k *KeyState) ReplayChainData(table *protocol.ChainDataTable, indexes []uint32) error {
+	return table.RestoreChainData(k.migration, indexes)
 }
 
 func decodeProvenance(wire *signerpb.LogKey) protocol.Provenance {

@@ -2,8 +2,8 @@ package safety
 
 import (
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // A stock chain has no claims or attestations. Package lease decides which heights a cluster may sign there, and these
@@ -16,17 +16,17 @@ func (privvalPolicy) checkJustification(*protocol.AcceptRequest) Decision { retu
 func (privvalPolicy) isListedMachine(*Group, int, chain.Hash) bool        { return true }
 func (privvalPolicy) handleStart()                                        {}
 
-// EpochEntered unfences a stock key among the founders of an epoch.
-type EpochEntered struct{ Charter lease.Charter }
+// EpochEntered unfences a stock key among the initial members of an epoch.
+type EpochEntered struct{ EpochConfig lease.EpochConfig }
 
 func (e EpochEntered) apply(k *KeyState) error {
 	assertInvariant(k.key.Stock, "only a stock key has epochs")
 	var incarnations protocol.IncarnationVector
 	for index := range k.process.Count {
-		incarnations[index] = e.Charter.Founders[index].Incarnation
+		incarnations[index] = e.EpochConfig.InitialMembers[index].Incarnation
 	}
 	k.enterGroup(k.latest, MembershipContinuous, incarnations, "agreed on a tag; signing also needs a lease")
-	k.enterEpoch(e.Charter.Epoch, e.Charter.Number)
+	k.enterEpoch(e.EpochConfig.Epoch, e.EpochConfig.Number)
 	return nil
 }
 
@@ -40,10 +40,10 @@ func (LeaseAcquired) apply(k *KeyState) error {
 	return nil
 }
 
-// LeaseSurrendered retires a stock key.
-type LeaseSurrendered struct{}
+// LeaseReleased retires a stock key.
+type LeaseReleased struct{}
 
-func (LeaseSurrendered) apply(k *KeyState) error {
+func (LeaseReleased) apply(k *KeyState) error {
 	k.machines = protocol.Machines{}
 	k.retireGroups(k.latest)
 	return nil

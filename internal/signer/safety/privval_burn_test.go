@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 func TestResumeOpensNoBurnedSlot(t *testing.T) {
@@ -30,7 +30,7 @@ func TestResumeOpensNoBurnedSlot(t *testing.T) {
 			f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{
 				Members: make([]chain.ClaimMember, 3), History: &protocol.ProtectionState{FencedRounds: burn},
 			}})
-			f.applyEvent(safety.EpochEntered{Charter: lease.Charter{Epoch: 1}})
+			f.applyEvent(safety.EpochEntered{EpochConfig: lease.EpochConfig{Epoch: 1}})
 			boundary := lease.Boundary{HighWaterMark: chain.Position{Height: 5, Step: chain.StepProposal}}
 			f.applyEvent(safety.Resumed{Boundary: boundary})
 			request := &protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: setup.message}}

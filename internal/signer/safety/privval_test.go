@@ -6,21 +6,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // newStockFixture returns a stock key that has entered an epoch with the running processes.
 func newStockFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, key: protocol.Key{PublicKey: publicKey, Stock: true}}
 	f.startProcess(runningMembers[0], &signerpb.LogKey{})
-	charter := lease.Charter{Epoch: 1}
+	epochConfig := lease.EpochConfig{Epoch: 1}
 	for index, member := range runningMembers {
-		charter.Founders[index].Incarnation = member.Incarnation
+		epochConfig.InitialMembers[index].Incarnation = member.Incarnation
 	}
-	f.applyEvent(safety.EpochEntered{Charter: charter})
+	f.applyEvent(safety.EpochEntered{EpochConfig: epochConfig})
 	return f
 }
 
@@ -41,8 +41,8 @@ func TestReturningStockKeyIsCompleteOnlyWithItsHistory(t *testing.T) {
 		{History: &protocol.ProtectionState{}}: protocol.ProvenanceComplete,
 	} {
 		f := newStockFixture(t)
-		require.NotZero(t, f.applyEvent(safety.LeaseSurrendered{}))
-		require.Zero(t, f.applyEvent(safety.LeaseSurrendered{}))
+		require.NotZero(t, f.applyEvent(safety.LeaseReleased{}))
+		require.Zero(t, f.applyEvent(safety.LeaseReleased{}))
 		command.Members = runningMembers
 		f.applyEvent(safety.Initialized{Initialize: command})
 		require.Equal(t, expected, f.GetProvenance())
@@ -92,7 +92,7 @@ func TestRemovedKeyReturnsUnderRulesOfItsNewProtocol(t *testing.T) {
 	f.Activate(f.key, f.shared)
 	require.NotNil(t, f.GetClaims().Latest)
 	changeProtocol()
-	f.applyEvent(safety.EpochEntered{Charter: lease.Charter{Epoch: 1}})
+	f.applyEvent(safety.EpochEntered{EpochConfig: lease.EpochConfig{Epoch: 1}})
 	require.Equal(t, atHeight(3), f.GetHighWaterMark())
 	require.True(t, f.CheckRequest(f.newRequest(9, 0, chain.StepPrevote, blockX)).IsAllowed())
 

@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // The ballots of epoch number 5 are 10 and 11.
@@ -87,7 +87,7 @@ func TestPeerProofAdoptsOnlyVoteThatMayBeReleased(t *testing.T) {
 
 func TestRetiredKeyAdoptsNoVote(t *testing.T) {
 	f := startWithVote(t, lease.Vote{}, false, false)
-	f.applyEvent(safety.LeaseSurrendered{})
+	f.applyEvent(safety.LeaseReleased{})
 	f.joinPeers(newStockVote(blockX, 10), newStockVote(blockX, 11))
 	require.Zero(t, f.ListRecentVotes())
 }

@@ -108,7 +108,7 @@ func TestStockRecordStaysIntactOnAnotherMachine(t *testing.T) {
 
 func TestRetirementEndsMembership(t *testing.T) {
 	f := newStockFixture(t)
-	f.applyEvent(safety.LeaseSurrendered{})
+	f.applyEvent(safety.LeaseReleased{})
 	require.False(t, f.GetLatestGroup().IsMember())
 }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // MaxEntries bounds the votes that a record retains. Older slots are closed by the high-water mark.
@@ -15,8 +15,8 @@ const MaxEntries = 32
 type Entry struct {
 	// AcceptRequest must not be changed.
 	protocol.AcceptRequest
-	// Attachment belongs to the caller.
-	Attachment any
+	// UserData belongs to the caller.
+	UserData any
 
 	// group is nil in an issued entry that this process has not accepted itself.
 	group    *Group

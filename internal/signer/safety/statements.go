@@ -118,7 +118,7 @@ func (k *KeyState) IsPredecessorDead(group *Group) bool {
 }
 
 // LaunchConfirmed makes a key whose history is unknown count like a new one. No proof can do that: an empty node shows
-// height 1 of a chain of any age.
+// the first height of a chain of any age.
 type LaunchConfirmed struct {
 	*protocol.ConfirmLaunch
 	// Height is the highest that a node, a trust root or the key's mark has shown.
@@ -131,7 +131,7 @@ func (e LaunchConfirmed) apply(k *KeyState) error {
 		return errRestarted
 	case e.GenesisHash != k.chain.genesisHash:
 		return fmt.Errorf("the file has genesis hash %v, but %v is pinned", e.GenesisHash, k.chain.genesisHash)
-	case e.Height > 1:
+	case e.Height > max(1, e.InitialHeight):
 		return fmt.Errorf("chain %q has already reached height %d", k.key.ChainID, e.Height)
 	}
 	k.statements.isLaunchConfirmed, k.awaitedPeers = true, 0

@@ -16,6 +16,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
+// errReleasedCommandLine answers every request of a command that may change something. That command line could resume
+// a stock key on lost logs through a replica of its own release, or pin a reset. It begins only with a majority.
+var errReleasedCommandLine = errors.New("the command line of 0.3.0 may only read from a replica of 0.4.0: upgrade it")
+
 // serveAdmin answers the one request of a connection. The work has its own goroutine, so that
 // heartbeats continue while it waits for the disk.
 func (s *server) serveAdmin(ctx context.Context, connection *transport.Connection) error {
@@ -35,6 +39,10 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 		var request control.Request
 		if err := json.Unmarshal(frames[0].Payload, &request); err != nil {
 			return fmt.Errorf("decode request: %w", err)
+		}
+		if request.Invocation.ID != "" && !connection.IsCompact() {
+			connection.Refuse(errReleasedCommandLine)
+			return nil
 		}
 		work.Go(func() {
 			connection.Send(transport.KindAdmin, protocol.EncodeJSON(s.answerRequest(ctx, connection, request)))
@@ -143,7 +151,7 @@ func (s *server) applyRequest(
 		}
 	}
 	if request.InspectChain != "" {
-		response.ChainReports = s.privval.InspectChain(ctx, request.InspectChain)
+		response.ChainReports = s.privval.InspectChain(ctx, request.InspectChain, request.InspectRoot)
 	}
 	return s.runCommands(ctx, request.Commands)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )

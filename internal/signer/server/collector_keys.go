@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 

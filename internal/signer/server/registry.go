@@ -16,6 +16,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -26,7 +27,8 @@ const maxQueuedUpdateCount = 256
 // loadedKey is a key that the Replica knows. sign is nil while the private key is absent.
 type loadedKey struct {
 	registry.Key
-	sign replication.Signer
+	sign      replication.Signer
+	signClaim lease.ClaimSigner
 }
 
 // applyRegistry brings the Replica's keys, and the open connections, in line with the registry.
@@ -36,10 +38,10 @@ func (s *server) applyRegistry() error {
 	var added []loadedKey
 	for _, entry := range contents.ListKeys() {
 		known, found := previous[entry.ID()]
-		key := loadedKey{entry, known.sign}
+		key := loadedKey{entry, known.sign, known.signClaim}
 		if key.sign == nil && s.home.HoldsKeys() {
 			if privateKey, err := s.home.GetPrivateKey(entry.PublicKey); err == nil {
-				key.sign = privateKey.Sign
+				key.sign, key.signClaim = privateKey.Sign, privateKey.SignWithSalt
 			} else if !errors.Is(err, keystore.ErrNotFound) {
 				return err
 			}
@@ -66,6 +68,7 @@ func (s *server) applyRegistry() error {
 		}
 		for _, key := range added {
 			errs = append(errs, s.replica.AddKey(now, key.ToProtocol(), key.sign))
+			s.replica.SetClaimSigner(key.ID(), key.signClaim)
 		}
 		s.keys.Store(&keys)
 		if s.keysChanged != nil {

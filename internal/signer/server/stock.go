@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
-	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // stockBackend lets the privval front end use the replica as a node would.
@@ -64,6 +64,9 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	contents := b.server.home.GetRegistry()
 	change := contents.NewChange()
 	if root != nil {
+		if b.server.hasReleasedPeer() {
+			root.BlockHash = chain.Hash{} // That peer would refuse a signed registry with the field.
+		}
 		change.StockRoots[chainID] = *root
 	}
 	isWatched := contents.FindWatchedKeys()
@@ -81,6 +84,18 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	if err := b.server.mergeUpdate(home.Update{Registry: change}); err != nil {
 		b.server.Logger.Error("cannot store what the chain has shown", "chain", chainID, "error", err)
 	}
+}
+
+// hasReleasedPeer reports whether a replica of release 0.3.0 is connected.
+func (s *server) hasReleasedPeer() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, links := range s.peers {
+		if len(links) > 0 && !links[len(links)-1].connection.IsCompact() {
+			return true
+		}
+	}
+	return false
 }
 
 // applyAttachments makes the replica and the front end follow the registry's stock nodes.

@@ -27,7 +27,10 @@ func configureTrustRoots(config *replication.Config, contents *registry.Registry
 func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID string) {
 	marks := map[protocol.KeyID]replication.MinimumMark{}
 	for id, mark := range contents.Marks {
-		marks[id] = replication.MinimumMark{ProtectionState: mark.ProtectionState, MinHeight: contents.GetMinimumHeight(id)}
+		marks[id] = replication.MinimumMark{ProtectionState: mark.ProtectionState}
+	}
+	for id, height := range contents.GetMinimumHeights() {
+		marks[id] = replication.MinimumMark{ProtectionState: marks[id].ProtectionState, MinHeight: height}
 	}
 	s.replica.SetMinimumMarks(marks)
 	current := s.replica.GetTrustRoots()

@@ -34,12 +34,13 @@ type GroupRecovery struct {
 
 // GroupOutput is the Output of all keys.
 type GroupOutput struct {
-	Frames   []base.Frame
-	Results  []KeyResult
-	Records  []KeyRecord
-	Claims   []*chain.Claim
-	Recovery []GroupRecovery
-	Errors   []error
+	Frames     []base.Frame
+	Results    []KeyResult
+	Extensions []protocol.SignedExtension
+	Records    []KeyRecord
+	Claims     []*chain.Claim
+	Recovery   []GroupRecovery
+	Errors     []error
 	// Deadline is the time of the next HandleTick, or zero if none is due.
 	Deadline time.Duration
 }
@@ -176,6 +177,15 @@ func (g *Group) Sign(now time.Duration, key chain.PublicKey, request protocol.Si
 	}
 }
 
+// SignExtension asks each of keys to sign a vote extension.
+func (g *Group) SignExtension(now time.Duration, keys []chain.PublicKey, precommit chain.Message, data []byte) {
+	for _, key := range keys {
+		if m := g.findMember(key); m != nil {
+			g.touchMember(now, m).SignExtension(now, precommit, data)
+		}
+	}
+}
+
 // RequestRecord starts a read of the record of key.
 func (g *Group) RequestRecord(now time.Duration, key chain.PublicKey) {
 	if m := g.findMember(key); m != nil {
@@ -281,6 +291,7 @@ func (m *member) flushInto(output *GroupOutput) []Recovery {
 	m.deadline = own.Deadline
 	output.Frames = append(output.Frames, own.Frames...)
 	output.Claims = append(output.Claims, own.Claims...)
+	output.Extensions = append(output.Extensions, own.Extensions...)
 	for _, result := range own.Results {
 		output.Results = append(output.Results, KeyResult{key, result})
 	}

@@ -115,6 +115,41 @@ func TestRestoredSignerAdoptsLockOfOthers(t *testing.T) {
 	require.Equal(t, protocol.Lock{Height: network.getHeight(), Block: blockX}, result.Lock)
 }
 
+// No bundle arrives, so the challenges of a collector without the polka go on.
+func TestCollectorGetsPolkaFromFewOfItsHolders(t *testing.T) {
+	const validatorCount = 48
+	for _, holderCount := range []int{1, validatorCount - 2} {
+		network := newNetwork(t, validatorCount, 1)
+		network.runUntilReady(network.nodes...)
+		network.commitBlocks(2)
+		var collector chain.Address
+		copyCount, isPublished := 0, false
+		network.isPayloadDropped = func(_ *node, payload *recoverypb.Payload) bool {
+			if challenge := payload.GetChallenge(); challenge != nil {
+				collector = chain.Address(challenge.Collector)
+			} else if payload.GetAnswer().GetPolka() != nil {
+				copyCount++
+			}
+			isPublished = isPublished || payload.GetBundle().GetPolka() != nil
+			return payload.GetBundle() != nil
+		}
+		network.nodes[0].restartWithSigner("")
+		network.runUntil(func() bool { return collector != chain.Address{} })
+		others := slices.DeleteFunc(slices.Clone(network.nodes[1:]), func(node *node) bool {
+			return node.address == collector
+		})
+		view := network.view
+		view.Polka = network.signByAll(0, chain.StepPrevote, blockX)
+		for _, holder := range others[:holderCount] {
+			holder.SetView(network.Now, view)
+			requireOutcome(t, protocol.OutcomeSigned, holder.vote(0, chain.StepPrecommit, blockX))
+		}
+		network.run(time.Second)
+		require.True(t, isPublished, "holderCount=%d", holderCount)
+		require.Less(t, copyCount, validatorCount*2/3, "holderCount=%d", holderCount)
+	}
+}
+
 // One replica's skip does not stop the other two from signing a precommit in that round later.
 func TestLockProofNeedsMajorityPastPrecommit(t *testing.T) {
 	network, first := startLiveNetwork(t, 3)
@@ -420,6 +455,17 @@ func TestCollectorCannotForgeProof(t *testing.T) {
 			requireStaysFenced(t, first)
 		})
 	}
+}
+
+func TestRequestsThatKeepArrivingShareFirstChallenge(t *testing.T) {
+	network := newNetwork(t, 6, 1)
+	network.getRecoveryDelay = func(from *node) time.Duration {
+		return time.Duration(slices.Index(network.nodes, from)) * tickInterval
+	}
+	var first *proofpb.Challenge
+	network.editRecovery = func(payload *recoverypb.Payload) { first = cmp.Or(first, payload.GetChallenge()) }
+	network.runUntilReady(network.nodes...)
+	require.Len(t, first.Requests, len(network.nodes))
 }
 
 // BenchmarkGenesis runs 1,000 nodes and signers from their start until all are unfenced.

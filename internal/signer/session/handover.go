@@ -48,7 +48,7 @@ func (r *handoverRelay) relayCommands() {
 		claim = r.findInterruptedMigration(claims.Latest)
 	}
 	// Each key's commands list the pending claims of all keys, and they share the node's connections.
-	interval := base.RetryInterval * time.Duration(1+r.CountNodeKeys()/protocol.MaxKeysWithAttachments)
+	interval := base.RetryInterval * time.Duration(1+r.CountNodeKeys()/protocol.MaxKeysWithChainData)
 	if claim == nil || !r.TryRepeat(&r.nextRelay, interval) {
 		return
 	}

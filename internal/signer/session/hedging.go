@@ -19,7 +19,7 @@ const (
 
 // HedgePolicy chooses a key holder that gets a request before the others, and forwards it to its peers.
 // That halves the messages and signatures, and costs at most one round trip to that holder. No safety
-// rule depends on which holders are asked. See journal/signer-speed.md.
+// rule depends on which holders are asked. See journal/decisions/signer-speed.md.
 type HedgePolicy[Holder comparable] struct {
 	// Preferred is the zero Holder if all should be asked at once.
 	Preferred Holder

@@ -29,7 +29,8 @@ func (t *presenceTracker) startHeight(previous *chain.State) {
 		isExpected, isRecorded = t.findOwnVote(previous.LastValidators, recorded)
 	}
 	t.absentCount++
-	if isInLast || isRecorded || !view.CaughtUp || view.State.Height < max(t.GetClaims().EffectiveHeight, 1) {
+	if isInLast || isRecorded || !view.CaughtUp || view.State.IsGenesis() ||
+		view.State.Height < t.GetClaims().EffectiveHeight {
 		t.absentCount = 0
 	}
 	if isExpected && !isRecorded && view.CaughtUp {

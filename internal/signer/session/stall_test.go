@@ -10,7 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-func TestNodeAttachesAgainAfterKeyReturns(t *testing.T) {
+func TestNodeSubscribesAgainAfterKeyReturns(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	replica := first.cluster.Replicas[0]
 	replica.RemoveKey(first.key.ID())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -36,6 +37,8 @@ type World struct {
 	Processes []*Process
 	// CheckSignature, if set, replaces the check for double signatures.
 	CheckSignature func(chain.Message)
+	// Signatures has every released signature of each message, if the test has created the map.
+	Signatures map[chain.Message][]chain.Signature
 	// Chain is for tests that play the nodes themselves.
 	Chain *prooftest.Chain
 
@@ -143,6 +146,9 @@ func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreEvidenc
 			signer = newSigner(key.PrivateKey)
 		}
 		require.NoError(world.T, replica.AddKey(world.Now, key.Key, signer))
+		if signer != nil {
+			replica.SetClaimSigner(key.ID(), keystore.PrivateKey(key.PrivateKey).SignWithSalt)
+		}
 	}
 	process := &Process{
 		Replica: replica, Cluster: c, Index: index, Machine: machine, Disk: slices.Clone(disk), MustCompact: true,

@@ -93,6 +93,9 @@ func (w *World) observe(key chain.PublicKey, signed chain.SignedMessage, _ []byt
 		require.Equal(w.T, earlier, signed.Message, "double signature")
 	}
 	w.signed[slot{key, signed.Position}] = signed.Message
+	if w.Signatures != nil {
+		w.Signatures[signed.Message] = append(w.Signatures[signed.Message], signed.Signature)
+	}
 }
 
 // Open connects a node. receive must not call the process.

@@ -3,7 +3,7 @@
 // The log is two preallocated files that alternate. The active one holds a
 // snapshot followed by batches; compaction writes the next snapshot over the
 // other one. Both operations cost one write and one fdatasync, and neither
-// waits for file system metadata. journal/signer-log.md explains the format.
+// waits for file system metadata. journal/decisions/signer-log.md explains the format.
 package wal
 
 import (

@@ -10,10 +10,10 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/lane/tree"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/internal/node/meshnet"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/recipe"
 	"github.com/haltsafe/haltsafe/internal/routing"
@@ -41,7 +41,7 @@ type Config struct {
 type adversary struct {
 	Config
 	// These are set before any component of the node runs.
-	network  node.DirectSender
+	network  *meshnet.Network
 	executor *execution.Executor
 
 	invalidBlockCount atomic.Int64
@@ -52,16 +52,13 @@ type adversary struct {
 func NewHooks(ctx context.Context, config Config) node.Hooks {
 	a := &adversary{Config: config}
 	return node.Hooks{
-		EditTransactions: a.editTransactions,
-		EditRecovery:     a.falsifyAttestation,
-		IsWithheld:       a.isWithheld,
-		Signer:           client.Hooks{EditFrame: a.forgeProofs},
-		Blocks:           recipe.Hooks{EditRecipe: a.corruptRecipe, EditPart: a.corruptChunk},
-		Gossip: gossip.Hooks{
-			DropMessage: a.dropMessage, EditShards: a.corruptParity, EditChunk: a.corruptChunk,
-			ClaimsAllReachable: func() bool { return a.countIfActive(scenario.FalseReachability) },
-		},
-		OnStart: func(network node.DirectSender, executor *execution.Executor) {
+		EditTransactions:   a.editTransactions,
+		EditRecovery:       a.falsifyAttestation,
+		IsWithheld:         a.isWithheld,
+		Signer:             client.Hooks{EditFrame: a.forgeProofs},
+		Blocks:             recipe.Hooks{EditRecipe: a.corruptRecipe, EditPart: a.corruptPart},
+		ClaimsAllReachable: func() bool { return a.countIfActive(scenario.FalseReachability) },
+		OnStart: func(network *meshnet.Network, executor *execution.Executor) {
 			a.network = network
 			a.executor = executor
 			go a.run(ctx)
@@ -89,12 +86,7 @@ func (a *adversary) countIfActive(behavior scenario.Behavior) bool {
 	return true
 }
 
-// dropMessage keeps the node's votes and heartbeats, so that it never looks absent.
-func (a *adversary) dropMessage(kind gossip.MessageKind) bool {
-	return kind != gossip.KindOwnVote && kind != gossip.KindOther && a.countIfActive(scenario.Withhold)
-}
-
-// isWithheld is dropMessage for the mesh. The node's statuses go on announcing what it withholds.
+// isWithheld spares the node's own votes, so that it never looks absent. Its statuses announce what it withholds.
 func (a *adversary) isWithheld(protocol mesh.ProtocolID, header []byte) bool {
 	var isAffected bool
 	switch protocol {
@@ -112,13 +104,6 @@ func (a *adversary) isWithheld(protocol mesh.ProtocolID, header []byte) bool {
 	return isAffected && a.countIfActive(scenario.Withhold)
 }
 
-// corruptParity makes the last shard inconsistent with the others, under a parts hash that matches.
-func (a *adversary) corruptParity(shards [][]byte) {
-	if a.countIfActive(scenario.BadShards) {
-		shards[len(shards)-1][0] ^= 1
-	}
-}
-
 // corruptRecipe changes a byte of the block's header, which is a recipe's first literal.
 func (a *adversary) corruptRecipe(encoded []byte) []byte {
 	const headerOffset = 16
@@ -129,7 +114,7 @@ func (a *adversary) corruptRecipe(encoded []byte) []byte {
 	return encoded
 }
 
-func (a *adversary) corruptChunk(data []byte) []byte {
+func (a *adversary) corruptPart(data []byte) []byte {
 	if len(data) > 0 && a.countIfActive(scenario.BadShards) {
 		data = bytes.Clone(data)
 		data[0] ^= 1

@@ -11,8 +11,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/parts"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/gossip"
-	"github.com/haltsafe/haltsafe/internal/node/meshnet"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/recipe"
@@ -52,14 +50,9 @@ func (e *equivocator) sendMessages(state *chain.State, validatorIndex, side int,
 	position := chain.Position{Height: state.Height + 1, Step: chain.StepProposal}
 	if state.Validators.ProposerAt(0) == validatorIndex {
 		proposal := e.signMessage(state, chain.Message{Position: position, Block: id, POLRound: -1})
+		endorsement := e.endorseNode(state.ChainID, chain.PublicKey(e.network.GetID()))
 		for _, peer := range recipients {
-			switch network := e.network.(type) {
-			case *gossip.Gossip:
-				network.SendProposalTo(peer, proposal, gossip.SplitBlock(content.Encoded))
-			case *meshnet.Network:
-				endorsement := e.endorseNode(state.ChainID, chain.PublicKey(network.GetID()))
-				network.SendProposalTo(peer, recipe.Proposal{SignedMessage: proposal, Endorsement: endorsement, Content: content})
-			}
+			e.network.SendProposalTo(peer, recipe.Proposal{SignedMessage: proposal, Endorsement: endorsement, Content: content})
 		}
 	}
 	for _, position.Step = range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
@@ -87,8 +80,7 @@ func (e *equivocator) buildEmptyBlock(state *chain.State, blockTime time.Time) (
 	if err != nil {
 		panic(fmt.Sprintf("encode the empty block after height %d: %v", state.Height, err))
 	}
-	// Both data paths carry the form of ID that all rules allow.
-	id, _ := parts.ComputeID(chain.RulesV1, block, encoded)
+	id, _ := parts.ComputeID(state.Rules, block, encoded)
 	return id, &recipe.Content{Block: block, Encoded: encoded}
 }
 

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/routing"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/testnet/forgery"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
@@ -33,7 +33,7 @@ func (a *adversary) floodChallenges() {
 	for range tickInterval / challengeInterval {
 		if a.countIfActive(scenario.FloodChallenges) {
 			challenge := forgery.NewChallenge(a.executor.State(), a.PublicKey.Address(), a.newRandom())
-			a.network.SendRecovery(chain.Address{}, challenge)
+			a.network.SendMessage(routing.Message{Topic: routing.RecoveryTopic, Payload: challenge})
 		}
 	}
 }

@@ -106,7 +106,8 @@ func (f *forger) inventChain() protocol.NodeFrame {
 	previous.Height = []int64{f.state.Height, f.state.Height + 2, farHeight}[f.random.IntN(3)]
 	block, id := prooftest.NewBlock(previous, nil, nil, InventedBlock.Timestamp(), nil)
 	view := protocol.View{
-		State: &chain.State{Height: previous.Height + 1}, PreviousState: previous, LastBlock: block,
+		State:         &chain.State{Height: previous.Height + 1, LastValidators: previous.Validators},
+		PreviousState: previous, LastBlock: block,
 		LastCommit: f.invented.SignVotes(0, chain.StepPrecommit, id),
 	}
 	frame := f.newRequest(chain.Position{Height: previous.Height + 2, Step: chain.StepPrevote}, InventedBlock)

@@ -15,10 +15,7 @@ const retainedBlockCount = 150
 
 func (g *generator) writeNodes() error {
 	nodes := g.Layout.Filter(func(process *layout.Process) bool { return process.IsNode() && !process.IsClone() })
-	seeds, err := g.selectSeeds(nodes)
-	if err != nil {
-		return err
-	}
+	seeds := g.selectSeeds(nodes)
 	var group errgroup.Group
 	group.SetLimit(writeConcurrency)
 	for _, process := range nodes {

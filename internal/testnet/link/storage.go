@@ -9,7 +9,7 @@ import (
 const (
 	// chunkSize holds a block shard, which then takes one system call.
 	chunkSize = 128 << 10
-	// maxFreeChunks covers a relay's broadcast of the largest shard. Further chunks return to the kernel.
+	// maxFreeChunks covers a burst to all peers. Further chunks return to the kernel.
 	maxFreeChunks = 640
 )
 

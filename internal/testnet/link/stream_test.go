@@ -61,7 +61,7 @@ func (s *simulation) transferBytes(byteCount int, streams ...*stream) time.Durat
 	return s.now - start
 }
 
-// The expected values are those of Linux's CUBIC (journal/link-capacity.md).
+// The expected values are those of Linux's CUBIC (journal/decisions/link-capacity.md).
 func TestBurstLatencyMatchesLinux(t *testing.T) {
 	for _, expected := range []struct {
 		kilobytes             int

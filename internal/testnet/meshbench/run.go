@@ -80,7 +80,7 @@ func (b *bench) createMembers() error {
 	validators := make([]chain.Validator, len(powers))
 	for _, process := range nodes {
 		node := &member{Process: process, ledger: &b.ledger, network: b.network, options: p2p.Options{
-			Config: p2p.DefaultConfig(), ChainID: b.Scenario.Name, IsMesh: true,
+			Config: p2p.DefaultConfig(), ChainID: b.Scenario.Name,
 			Key: p2p.NewKeyFromSeed(sha256.Sum256(fmt.Append(nil, b.Scenario.Seed, process.Name))),
 		}}
 		node.options.Listen = process.Address

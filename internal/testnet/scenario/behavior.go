@@ -13,7 +13,7 @@ const (
 	FalseReachability Behavior = "false_reachability"
 	// Withhold votes, but sends none of the node's blocks and forwards nothing.
 	Withhold Behavior = "withhold"
-	// BadShards proposes blocks with inconsistent parity, and corrupts forwarded chunks.
+	// BadShards proposes recipes that do not give their block, and corrupts the parts that it serves.
 	BadShards Behavior = "bad_shards"
 	// InvalidTransactions fills blocks with badly signed, empty, repeated or unfunded transactions.
 	InvalidTransactions Behavior = "invalid_transactions"

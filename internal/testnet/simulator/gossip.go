@@ -18,7 +18,7 @@ const (
 	gossipRounds = 2
 )
 
-// gossipStore models internal/gossip: a direct broadcast, and periodic repair from any peer that
+// gossipStore models the mesh: a direct broadcast, and periodic repair from any peer that
 // has a message. It holds the current height only, in memory.
 type gossipStore struct {
 	proposals     []chain.SignedMessage

@@ -69,6 +69,9 @@ func (w *world) waitUntil(t *testing.T, description string, isDone func() bool) 
 }
 
 func TestQuickSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes over a minute of processor time")
+	}
 	report := Sweep(context.Background(), 0, quickSeedCount, runtime.GOMAXPROCS(0), Options{}, nil)
 	for _, result := range report.Failures {
 		t.Errorf("seed %d (%s): %v", result.Seed, result.Profile, result.Failure)

@@ -19,7 +19,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
-// operatorSignerCoreCount is that of the signer hosts in journal/multi-machine.md.
+// operatorSignerCoreCount is that of the signer hosts in journal/decisions/multi-machine.md.
 const operatorSignerCoreCount = 4
 
 // Hardware describes the machines of a network.

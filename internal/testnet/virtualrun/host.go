@@ -62,13 +62,19 @@ func startHostProfiles(prefix string) (*hostProfiles, error) {
 	return profiles, pprof.StartCPUProfile(&profiles.cpu)
 }
 
-// captureLargestHeap replaces the heap profile if liveBytes is the largest so far.
+// captureLargestHeap replaces the heap profile if liveBytes is the largest so far. It writes the file at once, since a
+// run that exhausts the memory does not end.
 func (p *hostProfiles) captureLargestHeap(liveBytes int64) {
 	if p.prefix != "" && liveBytes > p.maxLiveBytes {
 		p.maxLiveBytes = liveBytes
 		p.heap.Reset()
 		_ = pprof.WriteHeapProfile(&p.heap) // A bytes.Buffer returns no error.
+		_ = p.writeHeapFile()               // writeFiles repeats this, and returns the error.
 	}
+}
+
+func (p *hostProfiles) writeHeapFile() error {
+	return os.WriteFile(p.prefix+".heap", p.heap.Bytes(), 0o600)
 }
 
 func (p *hostProfiles) writeFiles() error {
@@ -76,6 +82,5 @@ func (p *hostProfiles) writeFiles() error {
 		return nil
 	}
 	pprof.StopCPUProfile()
-	return errors.Join(os.WriteFile(p.prefix+".cpu", p.cpu.Bytes(), 0o600),
-		os.WriteFile(p.prefix+".heap", p.heap.Bytes(), 0o600))
+	return errors.Join(os.WriteFile(p.prefix+".cpu", p.cpu.Bytes(), 0o600), p.writeHeapFile())
 }

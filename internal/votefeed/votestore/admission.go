@@ -10,15 +10,6 @@ import (
 // only with more than a third of the power for the same message, since a commit may depend on it.
 const maxVotesPerSlot = 2
 
-// Delivery is the way in which votes arrived.
-type Delivery uint8
-
-// An aggregator collects votes from their voters, and must pass them on.
-const (
-	DeliveryForwarded Delivery = iota
-	DeliveryCollected
-)
-
 // provesRound reports whether groups hold votes of more than a third of the power in round.
 func (s *Store) provesRound(groups []*chain.VoteGroup, round int32) bool {
 	var signers chain.Bitmap
@@ -77,7 +68,7 @@ func (s *Store) isContested(group *chain.VoteGroup, tally *tally) bool {
 }
 
 // AddPendingVotes stores the unverified votes that are not suspect. groups must have passed ListSuspectVotes.
-func (s *Store) AddPendingVotes(source Source, groups []*chain.VoteGroup, delivery Delivery) {
+func (s *Store) AddPendingVotes(source Source, groups []*chain.VoteGroup) {
 	for _, group := range groups {
 		round, tally := s.rounds[group.Round], s.findTally(group.Message)
 		if tally == nil {
@@ -98,12 +89,11 @@ func (s *Store) AddPendingVotes(source Source, groups []*chain.VoteGroup, delive
 				tally.required.Set(index)
 			}
 		}
-		tally.recordDelivery(group.Signers, delivery)
 	}
 }
 
 // AddVerifiedVotes stores a peer's votes whose signatures are valid.
-func (s *Store) AddVerifiedVotes(groups []*chain.VoteGroup, delivery Delivery) {
+func (s *Store) AddVerifiedVotes(groups []*chain.VoteGroup) {
 	for _, group := range groups {
 		if !s.AdmitsRound(group.Round) {
 			if !s.provesRound(groups, group.Round) {
@@ -111,20 +101,20 @@ func (s *Store) AddVerifiedVotes(groups []*chain.VoteGroup, delivery Delivery) {
 			}
 			s.advanceWindow(group.Round)
 		}
-		if added := s.storeVerifiedVotes(group, delivery); added.Count() > 0 {
+		if added := s.storeVerifiedVotes(group); added.Count() > 0 {
 			s.updates.Votes = append(s.updates.Votes, group.Select(added))
 		}
 	}
 }
 
 // AddOwnVotes stores votes that this node is about to publish, and reports whether any has not been published before.
-func (s *Store) AddOwnVotes(group *chain.VoteGroup, delivery Delivery) bool {
+func (s *Store) AddOwnVotes(group *chain.VoteGroup) bool {
 	s.advanceWindow(group.Round)
 	isCertificate := !group.Block.IsNil() && s.Validators.HasQuorum(s.Validators.SumPower(group.Signers))
 	if !s.AdmitsRound(group.Round) && !isCertificate {
 		return false
 	}
-	s.storeVerifiedVotes(group, delivery)
+	s.storeVerifiedVotes(group)
 	tally := s.findTally(group.Message)
 	if tally == nil || group.Signers.Without(tally.published).Count() == 0 {
 		return false
@@ -136,12 +126,12 @@ func (s *Store) AddOwnVotes(group *chain.VoteGroup, delivery Delivery) bool {
 // AdoptCommit makes commit, which the node has verified, the decision.
 func (s *Store) AdoptCommit(commit *chain.VoteGroup) {
 	s.advanceWindow(commit.Round)
-	s.storeVerifiedVotes(commit, DeliveryForwarded)
+	s.storeVerifiedVotes(commit)
 	s.commit = s.findTally(commit.Message)
 }
 
 // storeVerifiedVotes returns the signers whose votes were not verified before.
-func (s *Store) storeVerifiedVotes(group *chain.VoteGroup, delivery Delivery) (added chain.Bitmap) {
+func (s *Store) storeVerifiedVotes(group *chain.VoteGroup) (added chain.Bitmap) {
 	round := s.getOrCreateRound(group.Round)
 	tally, supporters := round.findTally(group.Message), group.Signers.Clone()
 	if tally != nil {
@@ -166,7 +156,6 @@ func (s *Store) storeVerifiedVotes(group *chain.VoteGroup, delivery Delivery) (a
 	}
 	if tally != nil {
 		tally.pending = tally.pending.Without(added)
-		tally.recordDelivery(group.Signers, delivery)
 		s.evaluateThresholds(round)
 	}
 	return added

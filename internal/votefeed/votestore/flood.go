@@ -27,7 +27,7 @@ func (s *Store) EndsCommitRound(message chain.Message) bool {
 	return s.commit != nil && endsRound(message, s.commit.Round)
 }
 
-// RequireSpreadingVotes is RequireAllVotes for the votes that are worth passing on.
+// RequireSpreadingVotes makes SelectBatch return the pending votes that are worth passing on.
 func (s *Store) RequireSpreadingVotes() {
 	for _, tally := range s.iterateTallies {
 		if s.isWorthSpreading(tally.Message) {
@@ -97,13 +97,13 @@ func (s *Store) LacksVotesOf(summaries []*chain.VoteGroup) bool {
 
 // ListRequestedVotes returns the verified votes that a peer with summaries lacks and can use in round.
 func (s *Store) ListRequestedVotes(round int32, summaries []*chain.VoteGroup) (groups []*chain.VoteGroup) {
-	inventory, commitRound := Inventory{Round: round, Signers: map[chain.Message]chain.Bitmap{}}, int32(-1)
+	held, commitRound := map[chain.Message]chain.Bitmap{}, int32(-1)
 	if s.commit != nil {
 		commitRound = s.commit.Round
 	}
 	hasQuorum := map[chain.Position]bool{}
 	for _, summary := range summaries {
-		inventory.Signers[summary.Message] = summary.Signers
+		held[summary.Message] = summary.Signers
 		if s.hasQuorum(summary) {
 			hasQuorum[summary.Position] = true
 			if summary.Step == chain.StepPrecommit && !summary.Block.IsNil() {
@@ -112,7 +112,7 @@ func (s *Store) ListRequestedVotes(round int32, summaries []*chain.VoteGroup) (g
 		}
 	}
 	if commitRound < 0 {
-		return slices.DeleteFunc(s.ListMissingVotes(inventory), func(group *chain.VoteGroup) bool {
+		return slices.DeleteFunc(s.listMissingVotes(round, held), func(group *chain.VoteGroup) bool {
 			return group.Step == chain.StepPrevote && hasQuorum[group.Position]
 		})
 	}
@@ -120,10 +120,38 @@ func (s *Store) ListRequestedVotes(round int32, summaries []*chain.VoteGroup) (g
 		return nil
 	}
 	for _, tally := range s.rounds[commitRound].tallies {
-		missing := tally.verified.Without(inventory.Signers[tally.Message])
+		missing := tally.verified.Without(held[tally.Message])
 		if endsRound(tally.Message, commitRound) && missing.Count() > 0 {
 			groups = append(groups, tally.selectVerified(missing))
 		}
 	}
 	return groups
+}
+
+// listMissingVotes returns the verified votes that a peer with the votes of held lacks, and can use in peerRound.
+func (s *Store) listMissingVotes(peerRound int32, held map[chain.Message]chain.Bitmap) (groups []*chain.VoteGroup) {
+	if s.commit != nil {
+		if s.Validators.HasQuorum(s.Validators.SumPower(held[s.commit.Message])) {
+			return nil
+		}
+		// The whole quorum, since a peer in a distant round discards fewer than a third of the votes.
+		return []*chain.VoteGroup{s.Validators.TrimToQuorum(s.commit.listVerified())}
+	}
+	// The precommits and skips of the last ended round take the peer past every round before it.
+	lastEnded := s.findLastEndedRound()
+	for _, round := range s.listRounds() {
+		for _, tally := range round.tallies {
+			isNeeded := endsRound(tally.Message, lastEnded) && round.number >= peerRound ||
+				isUseful(tally.Message, tally.quorum.isMet, max(peerRound, lastEnded+1))
+			if missing := tally.verified.Without(held[tally.Message]); isNeeded && missing.Count() > 0 {
+				groups = append(groups, tally.selectVerified(missing))
+			}
+		}
+	}
+	return groups
+}
+
+// isUseful reports whether votes for message can affect a node that has reached round.
+func isUseful(message chain.Message, hasQuorum bool, round int32) bool {
+	return message.Round >= round || !message.Block.IsNil() && (hasQuorum || message.Round == round-1)
 }

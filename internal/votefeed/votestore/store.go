@@ -1,4 +1,4 @@
-// Package votestore holds the votes and proposals of one height, and decides which signatures are worth verifying.
+// Package votestore holds the votes of one height, and decides which signatures are worth verifying.
 // It has no clock, lock or I/O and verifies nothing itself, so its caller can verify outside its own lock:
 //
 //  1. ListSuspectVotes names the received votes that must be valid before they are stored, for AddVerifiedVotes.
@@ -21,9 +21,6 @@ const (
 	roundWindow = 3
 	// maxRetainedPolkas bounds the older rounds that are kept as a possible proof of lock.
 	maxRetainedPolkas = 8
-	// MaxProposalsPerRound admits both sides of an equivocation. Any further block is fetched by its ID
-	// if it gathers a polka.
-	MaxProposalsPerRound = 2
 )
 
 // Source identifies the peer that sent a vote.
@@ -50,8 +47,9 @@ type Updates struct {
 	// Quorums holds each new polka or commit as a whole. Consensus may have discarded the earlier votes of its round.
 	Quorums   []*chain.VoteGroup
 	Conflicts []Conflict
-	Bundles   []Bundle
 	Forgeries []Forgery
+	// HasMetThreshold is set if consensus can act on the new votes.
+	HasMetThreshold bool
 }
 
 // Conflict is two verified votes of one validator in one slot.
@@ -59,9 +57,6 @@ type Conflict struct {
 	ValidatorIndex int
 	First, Second  chain.SignedMessage
 }
-
-// Bundle holds the votes that have just met a threshold.
-type Bundle []*chain.VoteGroup
 
 // Forgery is an invalid signature, and the peer that sent it.
 type Forgery struct {
@@ -90,7 +85,7 @@ func (s *Store) EnterRound(round int32) {
 	s.advanceWindow(round)
 }
 
-// AdmitsRound reports whether single votes and proposals of round are stored.
+// AdmitsRound reports whether single votes of round are stored.
 func (s *Store) AdmitsRound(round int32) bool {
 	distance := int64(round) - int64(s.highestRound)
 	return s.rounds[round] != nil || -roundWindow <= distance && distance <= roundWindow ||
@@ -151,11 +146,6 @@ func (s *Store) advanceWindow(round int32) {
 // IsDecided reports whether a commit is verified.
 func (s *Store) IsDecided() bool { return s.commit != nil }
 
-// IsCommit reports whether message is the precommit that decided the height.
-func (s *Store) IsCommit(message chain.Message) bool {
-	return s.commit != nil && s.commit.Message == message
-}
-
 // GetCommit returns the verified precommits of the decision, or nil.
 func (s *Store) GetCommit() *chain.VoteGroup {
 	if s.commit == nil {
@@ -164,88 +154,12 @@ func (s *Store) GetCommit() *chain.VoteGroup {
 	return s.commit.listVerified()
 }
 
-// GetPolka returns just a quorum of round's prevotes for a block, or nil.
-func (s *Store) GetPolka(round int32) *chain.VoteGroup {
-	if s.rounds[round] == nil || s.rounds[round].findPolka() == nil {
-		return nil
-	}
-	return s.Validators.TrimToQuorum(s.rounds[round].findPolka().listVerified())
-}
-
-// IsStepOpen reports whether consensus still waits for a quorum at position.
-func (s *Store) IsStepOpen(position chain.Position) bool {
-	round := s.rounds[position.Round]
-	return s.commit == nil && round != nil && position.Round >= s.enteredRound && round.findQuorum(position.Step) == nil
-}
-
-// HasQuorumFor reports whether some round has a polka or a commit for id.
-func (s *Store) HasQuorumFor(id chain.BlockID) bool {
-	for _, tally := range s.iterateTallies {
-		if tally.Block == id && tally.quorum.isMet {
-			return true
-		}
-	}
-	return false
-}
-
-// ListMessages returns all that is verified, in ascending rounds.
-func (s *Store) ListMessages() (proposals []chain.SignedMessage, groups []*chain.VoteGroup) {
+// ListVotes returns the verified votes, in ascending rounds.
+func (s *Store) ListVotes() (groups []*chain.VoteGroup) {
 	for _, round := range s.listRounds() {
-		proposals = append(proposals, round.proposals...)
 		for _, tally := range round.tallies {
 			groups = append(groups, tally.listVerified())
 		}
 	}
-	return proposals, groups
-}
-
-// ListProposals returns the proposals of round. Do not modify the slice.
-func (s *Store) ListProposals(round int32) []chain.SignedMessage {
-	if s.rounds[round] == nil {
-		return nil
-	}
-	return s.rounds[round].proposals
-}
-
-// FindProposal returns the latest proposal of the block id.
-func (s *Store) FindProposal(id chain.BlockID) (chain.SignedMessage, bool) {
-	for _, round := range slices.Backward(s.listRounds()) {
-		for _, proposal := range round.proposals {
-			if proposal.Block == id {
-				return proposal, true
-			}
-		}
-	}
-	return chain.SignedMessage{}, false
-}
-
-// GetProposal returns the stored proposal that equals message.
-func (s *Store) GetProposal(message chain.Message) (chain.SignedMessage, bool) {
-	for _, proposal := range s.ListProposals(message.Round) {
-		if proposal.Message == message {
-			return proposal, true
-		}
-	}
-	return chain.SignedMessage{}, false
-}
-
-// AdmitsProposal reports whether message is new and would be stored.
-func (s *Store) AdmitsProposal(message chain.Message) bool {
-	_, isKnown := s.GetProposal(message)
-	return !isKnown && s.AdmitsRound(message.Round) && len(s.ListProposals(message.Round)) < MaxProposalsPerRound
-}
-
-// AddProposal stores a verified proposal, and reports whether it was admitted.
-func (s *Store) AddProposal(proposal chain.SignedMessage) bool {
-	if !s.AdmitsProposal(proposal.Message) {
-		return false
-	}
-	round := s.getOrCreateRound(proposal.Round)
-	round.proposals = append(round.proposals, proposal)
-	return true
-}
-
-// GetProposer returns the proposer of round.
-func (s *Store) GetProposer(round int32) chain.Validator {
-	return s.Validators.At(s.Validators.ProposerAt(round))
+	return groups
 }

@@ -21,11 +21,8 @@ type tally struct {
 	verified, pending chain.Bitmap
 	// required marks the votes to verify whatever the thresholds.
 	required chain.Bitmap
-	// collected marks the votes that this node received as an aggregator, and unforwarded those of
-	// them that it has not passed on. published marks the votes of AddOwnVotes.
-	collected, unforwarded, published chain.Bitmap
-	// hasEarlyVotes is set if one of unforwarded arrived before the quorum.
-	hasEarlyVotes bool
+	// published marks the votes of AddOwnVotes.
+	published chain.Bitmap
 	// quorum is met when the verified votes hold more than two thirds of the power.
 	quorum *threshold
 }
@@ -35,15 +32,6 @@ func (t *tally) hasVote(index int) bool { return t.verified.Has(index) || t.pend
 func getVerified(t *tally) chain.Bitmap { return t.verified }
 
 func getPending(t *tally) chain.Bitmap { return t.pending }
-
-// recordDelivery skips prevotes that follow their quorum, since nobody needs them.
-func (t *tally) recordDelivery(signers chain.Bitmap, delivery Delivery) {
-	if delivery == DeliveryCollected && (!t.quorum.isMet || t.Step == chain.StepPrecommit && !t.Block.IsNil()) {
-		t.unforwarded.Merge(signers.Without(t.collected))
-		t.collected.Merge(signers)
-		t.hasEarlyVotes = t.hasEarlyVotes || !t.quorum.isMet
-	}
-}
 
 func (t *tally) listVerified() *chain.VoteGroup { return t.selectVerified(t.verified) }
 
@@ -82,10 +70,9 @@ func (t *threshold) isSatisfiedBy(validators *chain.ValidatorSet, power int64) b
 	return 3*power >= validators.TotalPower()
 }
 
-// roundState holds the proposals and votes of one round.
+// roundState holds the votes of one round.
 type roundState struct {
 	number     int32
-	proposals  []chain.SignedMessage
 	tallies    []*tally
 	thresholds []*threshold
 	// ended is met by a quorum of precommits and skips, which justifies the next round.

@@ -19,14 +19,7 @@ type Batch struct {
 // Verify does not access the store, so it needs no lock.
 func (b *Batch) Verify() { _, b.verdicts = chain.VerifyBatch(b.checks) }
 
-// RequireAllVotes makes SelectBatch return every vote that is pending now.
-func (s *Store) RequireAllVotes() {
-	for _, tally := range s.iterateTallies {
-		tally.required.Merge(tally.pending)
-	}
-}
-
-// RequireCommit is RequireAllVotes for the precommits of the decision.
+// RequireCommit makes SelectBatch return the pending precommits of the decision.
 func (s *Store) RequireCommit() {
 	if s.commit != nil {
 		s.commit.required.Merge(s.commit.pending)
@@ -110,7 +103,7 @@ func (s *Store) ApplyBatch(batch *Batch) {
 	}
 }
 
-// evaluateThresholds bundles the votes of the thresholds that are newly met.
+// evaluateThresholds records the thresholds that are newly met.
 func (s *Store) evaluateThresholds(round *roundState) {
 	var completed []*threshold
 	for _, threshold := range round.thresholds {
@@ -136,15 +129,10 @@ func (s *Store) evaluateThresholds(round *roundState) {
 	if round.ended.isMet {
 		s.advanceWindow(round.number + 1)
 	}
-	var bundle Bundle
+	s.updates.HasMetThreshold = true
 	for _, tally := range round.tallies {
-		if slices.ContainsFunc(completed, func(threshold *threshold) bool { return threshold.matches(tally.Message) }) {
-			group := tally.listVerified()
-			bundle = append(bundle, group)
-			if !tally.Block.IsNil() && slices.Contains(completed, tally.quorum) {
-				s.updates.Quorums = append(s.updates.Quorums, group)
-			}
+		if !tally.Block.IsNil() && slices.Contains(completed, tally.quorum) {
+			s.updates.Quorums = append(s.updates.Quorums, tally.listVerified())
 		}
 	}
-	s.updates.Bundles = append(s.updates.Bundles, bundle)
 }

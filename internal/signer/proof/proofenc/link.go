@@ -61,11 +61,11 @@ func EncodeLinks(trustedHeight, height int64, source LinkSource) []byte {
 }
 
 func (l *Link) hasQuorumOf(trusted *chain.ValidatorSet) bool {
-	return trusted.HasQuorum(proof.SumTrustedPower(trusted, l.Validators, l.Commit))
+	return trusted.HasQuorum(chain.SumTrustedPower(trusted, l.Validators, l.Commit))
 }
 
 func (l *Link) computeSignedShare() float64 {
-	return float64(proof.SumTrustedPower(l.Validators, l.Validators, l.Commit)) / float64(l.Validators.TotalPower())
+	return float64(chain.SumTrustedPower(l.Validators, l.Validators, l.Commit)) / float64(l.Validators.TotalPower())
 }
 
 // appendRetained continues from the validators of firstHeight to the block at lastHeight. The commit in a height proof

@@ -19,8 +19,10 @@ import (
 // A full proof adds the claim table, and the votes of the commit beyond a quorum.
 func EncodeHeight(view protocol.View, isFull bool) []byte {
 	state, block, previous := view.State, view.LastBlock, view.PreviousState
-	if state.Height == 0 {
-		genesis := &proofpb.HeightProof{Height: 1, State: state.EncodeWithoutClaims(), Claims: state.Claims.ToProto()}
+	if state.IsGenesis() {
+		genesis := &proofpb.HeightProof{
+			Height: state.Height + 1, State: state.EncodeWithoutClaims(), Claims: state.Claims.ToProto(),
+		}
 		return chain.MustMarshal(genesis)
 	}
 	if block == nil || previous == nil || view.LastCommit == nil {

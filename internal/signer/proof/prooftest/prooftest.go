@@ -23,7 +23,7 @@ import (
 // Chain commits blocks on request. Keys must hold the key of every validator that is to sign.
 type Chain struct {
 	*chaintest.Chain
-	// Views[h-1] is a node's view of height h. State is that of the last.
+	// Views[h-1] is a node's view of the chain's h-th height. State is that of the last.
 	Views []protocol.View
 }
 
@@ -37,7 +37,7 @@ func NewChain(genesis *chaintest.Chain) *Chain {
 func (c *Chain) GetHeight() int64 { return c.State.Height + 1 }
 
 // GetView returns the view of that height.
-func (c *Chain) GetView() protocol.View { return c.Views[c.State.Height] }
+func (c *Chain) GetView() protocol.View { return c.Views[c.State.Height-c.Views[0].State.Height] }
 
 // NewBlock returns a block after state whose header has the fields that replicas read. content distinguishes it.
 func NewBlock(
@@ -77,7 +77,7 @@ func (c *Chain) CommitBlock(claims []*chain.Claim, updates ...chain.Validator) {
 
 // EncodeHeight returns the full proof of a height that the chain has reached.
 func (c *Chain) EncodeHeight(height int64) []byte {
-	return proofenc.EncodeHeight(c.Views[height-1], true)
+	return proofenc.EncodeHeight(c.Views[height-1-c.Views[0].State.Height], true)
 }
 
 // SignVotes returns votes of the current height by the validators at indexes, or by all if there are none.

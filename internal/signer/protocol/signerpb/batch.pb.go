@@ -28,8 +28,8 @@ type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Frames [][]byte               `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
 	Shared [][]byte               `protobuf:"bytes,2,rep,name=shared,proto3" json:"shared,omitempty"`
-	// The values of a protocol.AttachmentTable.
-	Attachments   [][]byte `protobuf:"bytes,3,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// The values of a protocol.ChainDataTable.
+	ChainData     [][]byte `protobuf:"bytes,3,rep,name=chain_data,json=chainData,proto3" json:"chain_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,9 +78,9 @@ func (x *Batch) GetShared() [][]byte {
 	return nil
 }
 
-func (x *Batch) GetAttachments() [][]byte {
+func (x *Batch) GetChainData() [][]byte {
 	if x != nil {
-		return x.Attachments
+		return x.ChainData
 	}
 	return nil
 }
@@ -89,11 +89,12 @@ var File_internal_signer_protocol_signerpb_batch_proto protoreflect.FileDescript
 
 const file_internal_signer_protocol_signerpb_batch_proto_rawDesc = "" +
 	"\n" +
-	"-internal/signer/protocol/signerpb/batch.proto\x12\x0fhaltsafe.signer\"Y\n" +
+	"-internal/signer/protocol/signerpb/batch.proto\x12\x0fhaltsafe.signer\"V\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06frames\x18\x01 \x03(\fR\x06frames\x12\x16\n" +
-	"\x06shared\x18\x02 \x03(\fR\x06shared\x12 \n" +
-	"\vattachments\x18\x03 \x03(\fR\vattachmentsB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
+	"\x06shared\x18\x02 \x03(\fR\x06shared\x12\x1d\n" +
+	"\n" +
+	"chain_data\x18\x03 \x03(\fR\tchainDataB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
 
 var (
 	file_internal_signer_protocol_signerpb_batch_proto_rawDescOnce sync.Once

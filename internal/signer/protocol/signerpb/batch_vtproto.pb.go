@@ -48,11 +48,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Attachments) > 0 {
-		for iNdEx := len(m.Attachments) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Attachments[iNdEx])
-			copy(dAtA[i:], m.Attachments[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Attachments[iNdEx])))
+	if len(m.ChainData) > 0 {
+		for iNdEx := len(m.ChainData) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ChainData[iNdEx])
+			copy(dAtA[i:], m.ChainData[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChainData[iNdEx])))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -96,8 +96,8 @@ func (m *Batch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Attachments) > 0 {
-		for _, b := range m.Attachments {
+	if len(m.ChainData) > 0 {
+		for _, b := range m.ChainData {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -201,7 +201,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainData", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -228,8 +228,8 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Attachments = append(m.Attachments, make([]byte, postIndex-iNdEx))
-			copy(m.Attachments[len(m.Attachments)-1], dAtA[iNdEx:postIndex])
+			m.ChainData = append(m.ChainData, make([]byte, postIndex-iNdEx))
+			copy(m.ChainData[len(m.ChainData)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -346,7 +346,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainData", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -373,7 +373,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Attachments = append(m.Attachments, dAtA[iNdEx:postIndex])
+			m.ChainData = append(m.ChainData, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

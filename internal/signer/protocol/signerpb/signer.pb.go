@@ -1125,8 +1125,8 @@ type LogKey struct {
 	RecoveryHeight int64 `protobuf:"varint,43,opt,name=recovery_height,json=recoveryHeight,proto3" json:"recovery_height,omitempty"`
 	// launched means that an operator's statement about genesis_hash has made the record complete.
 	Launched bool `protobuf:"varint,30,opt,name=launched,proto3" json:"launched,omitempty"`
-	// attachments has, for each retirement in migration, the index in LogBatch.shared of what migration omits.
-	Attachments []uint32 `protobuf:"varint,31,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
+	// chain_data has, for each retirement in migration, the index in LogBatch.shared of what migration omits.
+	ChainData []uint32 `protobuf:"varint,31,rep,packed,name=chain_data,json=chainData,proto3" json:"chain_data,omitempty"`
 	// awaited_peers has a bit for each replica index whose pending claims this log has not received.
 	AwaitedPeers uint32 `protobuf:"varint,35,opt,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
 	// foreign_height is the first height of the last known claim of another cluster.
@@ -1319,9 +1319,9 @@ func (x *LogKey) GetLaunched() bool {
 	return false
 }
 
-func (x *LogKey) GetAttachments() []uint32 {
+func (x *LogKey) GetChainData() []uint32 {
 	if x != nil {
-		return x.Attachments
+		return x.ChainData
 	}
 	return nil
 }
@@ -1654,7 +1654,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06ballot\x18\x05 \x01(\x04R\x06ballotJ\x04\b\x03\x10\x04\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\x90\a\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\x8d\a\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -1681,8 +1681,9 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x13stop_cleared_height\x18) \x01(\x03R\x11stopClearedHeight\x12!\n" +
 	"\fepoch_number\x18* \x01(\x04R\vepochNumber\x12'\n" +
 	"\x0frecovery_height\x18+ \x01(\x03R\x0erecoveryHeight\x12\x1a\n" +
-	"\blaunched\x18\x1e \x01(\bR\blaunched\x12 \n" +
-	"\vattachments\x18\x1f \x03(\rR\vattachments\x12#\n" +
+	"\blaunched\x18\x1e \x01(\bR\blaunched\x12\x1d\n" +
+	"\n" +
+	"chain_data\x18\x1f \x03(\rR\tchainData\x12#\n" +
 	"\rawaited_peers\x18# \x01(\rR\fawaitedPeers\x12%\n" +
 	"\x0eforeign_height\x18  \x01(\x03R\rforeignHeight\">\n" +
 	"\tLogMemory\x12\x19\n" +

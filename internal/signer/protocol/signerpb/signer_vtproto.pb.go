@@ -1134,14 +1134,14 @@ func (m *LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if len(m.Attachments) > 0 {
+	if len(m.ChainData) > 0 {
 		var pksize2 int
-		for _, num := range m.Attachments {
+		for _, num := range m.ChainData {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Attachments {
+		for _, num := range m.ChainData {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2071,9 +2071,9 @@ func (m *LogKey) SizeVT() (n int) {
 	if m.Launched {
 		n += 3
 	}
-	if len(m.Attachments) > 0 {
+	if len(m.ChainData) > 0 {
 		l = 0
-		for _, e := range m.Attachments {
+		for _, e := range m.ChainData {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -5298,7 +5298,7 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Attachments = append(m.Attachments, v)
+				m.ChainData = append(m.ChainData, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5333,8 +5333,8 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Attachments) == 0 {
-					m.Attachments = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.ChainData) == 0 {
+					m.ChainData = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -5352,10 +5352,10 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Attachments = append(m.Attachments, v)
+					m.ChainData = append(m.ChainData, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainData", wireType)
 			}
 		case 32:
 			if wireType != 0 {
@@ -9132,7 +9132,7 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.Attachments = append(m.Attachments, v)
+				m.ChainData = append(m.ChainData, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -9167,8 +9167,8 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Attachments) == 0 {
-					m.Attachments = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.ChainData) == 0 {
+					m.ChainData = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -9186,10 +9186,10 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.Attachments = append(m.Attachments, v)
+					m.ChainData = append(m.ChainData, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Attachments", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainData", wireType)
 			}
 		case 32:
 			if wireType != 0 {

@@ -50,8 +50,9 @@ type Recovery struct {
 
 // Output is what the node must send and apply.
 type Output struct {
-	Frames  []Frame
-	Results []protocol.SignResult
+	Frames     []Frame
+	Results    []protocol.SignResult
+	Extensions []protocol.SignedExtension
 	// Record is set when the read-back has changed.
 	Record *protocol.Record
 	// Claims go to the claim pool, and are repeated until they commit.

@@ -62,7 +62,7 @@ type heightRequest struct {
 func (c *Context) RetainView(view protocol.View) {
 	block := view.LastBlock
 	if c.findHeight(view.State.Height+1) != nil ||
-		view.State.Height > 0 && (block == nil || view.PreviousState == nil) {
+		!view.State.IsGenesis() && (block == nil || view.PreviousState == nil) {
 		return
 	}
 	if block != nil {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -9,8 +10,13 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
-// maxOpenChallenges bounds the challenges that await the replicas' attestations. The oldest is dropped.
-const maxOpenChallenges = 2 * maxSharedBroadcasts
+const (
+	// maxOpenChallenges bounds the challenges that await the replicas' attestations. The oldest is dropped.
+	maxOpenChallenges = 2 * maxSharedBroadcasts
+	// polkaSampleSize is the expected number of attesters that send a collector the polka which its challenge lacks. The
+	// copies of 1,000 attesters would take 43 MB.
+	polkaSampleSize = 16
+)
 
 // attester passes challenges to the key-holding replicas, and their attestations to the collector.
 type attester struct {
@@ -24,6 +30,8 @@ type openChallenge struct {
 	polkaRound int32
 	// answers has the signatures that have been sent. The holders of one cluster mostly give the same one.
 	answers []chain.Signature
+	// isPolkaOmitted is set if an answer has left the polka to other attesters.
+	isPolkaOmitted bool
 }
 
 func (a *attester) handleChallenge(challenge *proofpb.Challenge) {
@@ -57,7 +65,20 @@ func (a *attester) sendAnswer(attestation *protocol.Attestation) {
 	challenge, answer := a.challenges[index], NewAnswer(attestation)
 	challenge.answers = append(challenge.answers, attestation.Signature)
 	if polka := a.Certificates.LoadHighestPolka(); polka != nil && attestation.LockRound > challenge.polkaRound {
-		answer.Polka = a.View.State.Validators.TrimToQuorum(polka).ToProto()
+		if a.shouldAttachPolka(index, attestation.Signature) {
+			answer.Polka = a.View.State.Validators.TrimToQuorum(polka).ToProto()
+		} else {
+			challenge.isPolkaOmitted = true
+		}
 	}
 	a.send(challenge.collector, answer)
+}
+
+// shouldAttachPolka draws the sample for the challenge at index. If an earlier sample has not brought that collector
+// the polka, this attester may be its only holder.
+func (a *attester) shouldAttachPolka(index int, signature chain.Signature) bool {
+	return int(binary.BigEndian.Uint16(signature[:]))%a.attesters.Len() < polkaSampleSize ||
+		slices.ContainsFunc(a.challenges[:index], func(earlier *openChallenge) bool {
+			return earlier.isPolkaOmitted && earlier.collector == a.challenges[index].collector
+		})
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// gatherDelay lets the requests of validators that start together share a challenge.
 	gatherDelay = 50 * time.Millisecond
+	// For up to a collection period, each later request postpones the challenge until gatherExtension after it.
+	gatherExtension = 100 * time.Millisecond
 	// maxRequestAge is above the longest interval between the copies of a request.
 	maxRequestAge = 8 * time.Second
 	// maxOpenAttempts is the number of challenges for which late answers still count.
@@ -32,9 +34,10 @@ const (
 // collector batches requests into challenges, and attestations into bundles.
 type collector struct {
 	*roles
-	requests    map[requestKey]*queuedRequest
-	nextAttempt time.Duration
-	attempts    []*collectionAttempt
+	requests map[requestKey]*queuedRequest
+	// gatherStart is the arrival of the first of requests.
+	nextAttempt, gatherStart time.Duration
+	attempts                 []*collectionAttempt
 }
 
 // requestKey keeps a validator's own requests apart from those that another collector has forwarded, or invented.
@@ -62,6 +65,7 @@ func (c *collector) handleRequest(origin chain.Address, request *proofpb.Attesta
 	if len(c.requests) == 0 {
 		c.requests = map[requestKey]*queuedRequest{}
 		c.nextAttempt = max(c.nextAttempt, c.Now+gatherDelay+c.OverloadDelay/2+c.getYieldDelay())
+		c.gatherStart = c.Now
 	}
 	key.isForwarded = key.validator != origin
 	if c.requests[key] == nil {
@@ -72,7 +76,9 @@ func (c *collector) handleRequest(origin chain.Address, request *proofpb.Attesta
 		if key.isForwarded {
 			queued.order |= 1 << 63
 		}
-		c.requests[key] = queued
+		if c.requests[key] = queued; c.Now > c.gatherStart {
+			c.nextAttempt = max(c.nextAttempt, min(c.Now+gatherExtension, c.gatherStart+c.period))
+		}
 	}
 	c.requests[key].arrival = c.Now
 	mergeRequest(c.requests[key].AttestationRequest, request)
@@ -160,6 +166,11 @@ func (c *collector) advanceAttempts() {
 // startAttempt broadcasts a challenge with the requests of keys. Those that do not fit wait for the next.
 func (c *collector) startAttempt(keys []requestKey) {
 	polka := c.Certificates.LoadHighestPolka()
+	for _, earlier := range c.attempts {
+		if base.GetPolkaRound(earlier.polka) > base.GetPolkaRound(polka) {
+			polka = earlier.polka
+		}
+	}
 	challenge := &proofpb.Challenge{
 		Collector: c.Address[:], Salt: c.Random + c.NewID(), PolkaRound: base.GetPolkaRound(polka),
 	}

@@ -77,6 +77,10 @@ func (c *Coordinator) loadRoles() *roles {
 // StartHeight runs when the view has left the height of previous, which is zero at first.
 func (c *Coordinator) StartHeight(previous protocol.View) {
 	c.roles = nil
+	// The bundles of a halt that has ended take megabytes.
+	c.shared.heights = slices.DeleteFunc(c.shared.heights, func(cached *sharedHeight) bool {
+		return cached.state.Height < c.context.View.State.Height
+	})
 	if previous.State != nil {
 		c.early.observeView(previous)
 	}

@@ -16,7 +16,7 @@ const maxEarlyBundles = 8
 
 // earlyRequester has the nonces attested at a height that the node has not reached yet. Attestations made after its
 // catch-up show later rounds, and the key would be fenced in the one that commits. The bundles are verified only at
-// that height, like any that the network has delayed. See journal/resume-after-halt.md.
+// that height, like any that the network has delayed. See journal/decisions/resume-after-halt.md.
 type earlyRequester struct {
 	*base.Context
 	shared      *Shared

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
 )
@@ -39,16 +40,16 @@ func (m Message) IsBroadcast() bool { return m.GetChallenge() != nil || m.GetBun
 // EncodeEnvelopes returns payloads with messages, none of which is a broadcast, as their parts.
 func EncodeEnvelopes(messages []Message) (payloads [][]byte) {
 	envelope, size := &recoverypb.Payload{Version: payloadVersion}, 0
-	var lastAttachments []byte
+	var lastChainData []byte
 	for _, message := range messages {
 		part := &recoverypb.Part{Author: message.Author[:], Payload: message.encoded, IsForAuthor: message.IsForAuthor}
-		shortened, attachments := part, lastAttachments
+		shortened, chainData := part, lastChainData
 		if answer := message.GetAnswer(); answer != nil {
-			attachments = chain.MustMarshal(&recoverypb.Answer{Pending: answer.Pending, Polka: answer.Polka})
-			if lastAttachments != nil && bytes.Equal(attachments, lastAttachments) {
+			chainData = chain.MustMarshal(&recoverypb.Answer{Pending: answer.Pending, Polka: answer.Polka})
+			if lastChainData != nil && bytes.Equal(chainData, lastChainData) {
 				bare := &recoverypb.Answer{ChallengeDigest: answer.ChallengeDigest, Attestation: answer.Attestation}
 				shortened = &recoverypb.Part{
-					Author: part.Author, Payload: chain.MustMarshal(NewPayload(message.Height, bare)), RepeatsAttachments: true,
+					Author: part.Author, Payload: chain.MustMarshal(NewPayload(message.Height, bare)), RepeatsChainData: true,
 				}
 			}
 		}
@@ -56,19 +57,32 @@ func EncodeEnvelopes(messages []Message) (payloads [][]byte) {
 			payloads = append(payloads, chain.MustMarshal(envelope))
 			envelope.Parts, size, shortened = nil, 0, part
 			if message.GetAnswer() == nil {
-				attachments = nil
+				chainData = nil
 			}
 		}
 		envelope.Parts = append(envelope.Parts, shortened)
-		size, lastAttachments = size+shortened.SizeVT()+framingBytes, attachments
+		size, lastChainData = size+shortened.SizeVT()+framingBytes, chainData
 	}
 	return append(payloads, chain.MustMarshal(envelope))
+}
+
+// minSharedPayloadBytes separates the challenges and bundles of a large network from what only one node receives.
+const minSharedPayloadBytes = 16 << 10
+
+var payloadCache virtual.Cache[*recoverypb.Payload]
+
+func decodeReadOnlyPayload(encoded []byte) (*recoverypb.Payload, error) {
+	virtual.Charge(virtual.TableLookup, len(encoded)/8)
+	if len(encoded) < minSharedPayloadBytes {
+		return DecodePayload(encoded)
+	}
+	return payloadCache.Get(func() (*recoverypb.Payload, error) { return DecodePayload(encoded) }, encoded)
 }
 
 // DecodeMessages returns the well-formed messages in a payload from a node of the validators origins. It leaves out a
 // part by any other author. A payload without parts is by the collector that it names, or else by the first origin.
 func DecodeMessages(origins []chain.Address, encoded []byte) (messages []Message) {
-	payload, err := DecodePayload(encoded)
+	payload, err := decodeReadOnlyPayload(encoded)
 	if err != nil || len(origins) == 0 {
 		return nil
 	}
@@ -88,13 +102,13 @@ func DecodeMessages(origins []chain.Address, encoded []byte) (messages []Message
 	for _, part := range payload.Parts {
 		content, err := DecodePayload(part.Payload)
 		answer, index := content.GetAnswer(), findOrigin(part.Author)
-		if answer != nil && !part.RepeatsAttachments {
+		if answer != nil && !part.RepeatsChainData {
 			last = answer
 		}
 		if err != nil || index < 0 || len(content.Parts) > 0 {
 			continue
 		}
-		if answer != nil && part.RepeatsAttachments {
+		if answer != nil && part.RepeatsChainData {
 			if repeatCounts[index]++; repeatCounts[index] > maxAnswersPerAttester {
 				continue
 			}

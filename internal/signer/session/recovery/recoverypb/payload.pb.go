@@ -168,7 +168,7 @@ type Part struct {
 	// A Payload without parts.
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The answer has the pending claims and the polka of the previous one.
-	RepeatsAttachments bool `protobuf:"varint,3,opt,name=repeats_attachments,json=repeatsAttachments,proto3" json:"repeats_attachments,omitempty"`
+	RepeatsChainData bool `protobuf:"varint,3,opt,name=repeats_chain_data,json=repeatsChainData,proto3" json:"repeats_chain_data,omitempty"`
 	// The message concerns only the other nodes of its author.
 	IsForAuthor   bool `protobuf:"varint,4,opt,name=is_for_author,json=isForAuthor,proto3" json:"is_for_author,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -219,9 +219,9 @@ func (x *Part) GetPayload() []byte {
 	return nil
 }
 
-func (x *Part) GetRepeatsAttachments() bool {
+func (x *Part) GetRepeatsChainData() bool {
 	if x != nil {
-		return x.RepeatsAttachments
+		return x.RepeatsChainData
 	}
 	return false
 }
@@ -403,11 +403,11 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
-	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\x8d\x01\n" +
+	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\x8a\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\fR\x06author\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\x12/\n" +
-	"\x13repeats_attachments\x18\x03 \x01(\bR\x12repeatsAttachments\x12\"\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12,\n" +
+	"\x12repeats_chain_data\x18\x03 \x01(\bR\x10repeatsChainData\x12\"\n" +
 	"\ris_for_author\x18\x04 \x01(\bR\visForAuthor\"\x86\x03\n" +
 	"\aPayload\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +

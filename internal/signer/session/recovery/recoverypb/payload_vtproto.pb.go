@@ -76,46 +76,22 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x22
 	}
 	if m.Pending != nil {
-		if vtmsg, ok := interface{}(m.Pending).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Pending)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Pending.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
 	if m.Attestation != nil {
-		if vtmsg, ok := interface{}(m.Attestation).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Attestation)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Attestation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -226,9 +202,9 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.RepeatsAttachments {
+	if m.RepeatsChainData {
 		i--
-		if m.RepeatsAttachments {
+		if m.RepeatsChainData {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -479,23 +455,11 @@ func (m *Answer) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Attestation != nil {
-		if size, ok := interface{}(m.Attestation).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Attestation)
-		}
+		l = m.Attestation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Pending != nil {
-		if size, ok := interface{}(m.Pending).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Pending)
-		}
+		l = m.Pending.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Polka != nil {
@@ -549,7 +513,7 @@ func (m *Part) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RepeatsAttachments {
+	if m.RepeatsChainData {
 		n += 2
 	}
 	if m.IsForAuthor {
@@ -767,16 +731,8 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			if m.Attestation == nil {
 				m.Attestation = &signerpb.Attestation{}
 			}
-			if unmarshal, ok := interface{}(m.Attestation).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attestation); err != nil {
-					return err
-				}
+			if err := m.Attestation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -811,16 +767,8 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			if m.Pending == nil {
 				m.Pending = &signerpb.PendingList{}
 			}
-			if unmarshal, ok := interface{}(m.Pending).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Pending); err != nil {
-					return err
-				}
+			if err := m.Pending.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -1112,7 +1060,7 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsAttachments", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsChainData", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1129,7 +1077,7 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RepeatsAttachments = bool(v != 0)
+			m.RepeatsChainData = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsForAuthor", wireType)
@@ -1640,16 +1588,8 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Attestation == nil {
 				m.Attestation = &signerpb.Attestation{}
 			}
-			if unmarshal, ok := interface{}(m.Attestation).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Attestation); err != nil {
-					return err
-				}
+			if err := m.Attestation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -1684,16 +1624,8 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Pending == nil {
 				m.Pending = &signerpb.PendingList{}
 			}
-			if unmarshal, ok := interface{}(m.Pending).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Pending); err != nil {
-					return err
-				}
+			if err := m.Pending.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -1976,7 +1908,7 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsAttachments", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsChainData", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1993,7 +1925,7 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.RepeatsAttachments = bool(v != 0)
+			m.RepeatsChainData = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsForAuthor", wireType)

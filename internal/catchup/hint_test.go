@@ -1,0 +1,111 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+)
+
+// storeAssembler has hints above height 20, and fails to assemble the odd heights.
+type storeAssembler struct {
+	source         *executiontest.Node
+	assembledCount atomic.Int64
+}
+
+func (*storeAssembler) CanAssemble() bool { return true }
+
+func (*storeAssembler) FindHint(height int64, id chain.BlockID) []byte {
+	if height <= 20 {
+		return nil
+	}
+	return id.Hash[:]
+}
+
+func (a *storeAssembler) AssembleBlock(_ context.Context, height int64, id chain.BlockID, hint []byte) []byte {
+	if height%2 == 1 || !slices.Equal(hint, id.Hash[:]) {
+		return nil
+	}
+	a.assembledCount.Add(1)
+	encoded, _ := a.source.Store.LoadEncodedBlock(height, id)
+	return encoded
+}
+
+func TestSyncBlocksFromHintsOrElseWhole(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{})
+	hosts, assembler := p2ptest.NewHosts(t, 2), &storeAssembler{source: source}
+	client, server := newConfig(hosts[0], network.StartNode(t, executiontest.Options{})), newConfig(hosts[1], source)
+	client.Assembler, server.Assembler = assembler, assembler
+	syncer := startSyncer(t, client)
+	startSyncer(t, server)
+	p2ptest.Start(t, hosts...)
+	waitForState(t, syncer, source, hosts[1])
+	require.GreaterOrEqual(t, assembler.assembledCount.Load(), int64(5))
+}
+
+// overlapAssembler closes isReached once it assembles the block of height.
+type overlapAssembler struct {
+	*storeAssembler
+	height    int64
+	isReached chan struct{}
+	once      sync.Once
+}
+
+func (a *overlapAssembler) AssembleBlock(ctx context.Context, height int64, id chain.BlockID, hint []byte) []byte {
+	if height == a.height {
+		a.once.Do(func() { close(a.isReached) })
+	}
+	return a.storeAssembler.AssembleBlock(ctx, height, id, hint)
+}
+
+// A node that assembled blocks only between executions would never overtake a chain that its application limits.
+func TestBlockIsAssembledWhileAnEarlierOneExecutes(t *testing.T) {
+	const executedHeight = 22
+	network, source := newSource(t, executiontest.Options{})
+	hosts := p2ptest.NewHosts(t, 2)
+	assembler := &overlapAssembler{
+		storeAssembler: &storeAssembler{source: source}, height: executedHeight + 2, isReached: make(chan struct{}),
+	}
+	var hasOverlap atomic.Bool
+	node := network.StartNode(t, executiontest.Options{WrapApplication: func(builtIn *app.Application) abci.Application {
+		return &hookedApplication{builtIn, func(height int64) {
+			if height == executedHeight {
+				select {
+				case <-assembler.isReached:
+					hasOverlap.Store(true)
+				case <-time.After(p2ptest.Timeout / 2):
+				}
+			}
+		}}
+	}})
+	client, server := newConfig(hosts[0], node), newConfig(hosts[1], source)
+	client.Assembler, server.Assembler = assembler, assembler
+	syncer := startSyncer(t, client)
+	startSyncer(t, server)
+	p2ptest.Start(t, hosts...)
+	waitForState(t, syncer, source, hosts[1])
+	require.True(t, hasOverlap.Load())
+}
+
+// hookedApplication calls beforeBlock ahead of each execution.
+type hookedApplication struct {
+	abci.Application
+	beforeBlock func(height int64)
+}
+
+func (a *hookedApplication) FinalizeBlock(
+	ctx context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
+	a.beforeBlock(request.Height)
+	return a.Application.FinalizeBlock(ctx, request)
+}

@@ -1,0 +1,84 @@
+package execution
+
+import (
+	"context"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// VoteExtender makes the application's calls for the vote extensions of one block. It is valid only while the executor
+// is locked.
+type VoteExtender struct {
+	// State precedes the block.
+	State     *chain.State
+	executor  *Executor
+	block     *chain.Block
+	precommit chain.Message
+}
+
+// ownExtension is the application's answer for a precommit. All keys of the node sign it.
+type ownExtension struct {
+	precommit chain.Message
+	data      []byte
+}
+
+// ExtendVote is VoteExtender.ExtendVote for a valid block of the next height.
+func (e *Executor) ExtendVote(ctx context.Context, block *chain.Block, precommit chain.Message) ([]byte, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	state, err := e.getStateBefore(precommit.Height)
+	if err != nil {
+		return nil, err
+	}
+	return VoteExtender{state, e, block, precommit}.ExtendVote(ctx)
+}
+
+// ExtendVote returns the extension of the precommit. It asks the application once.
+func (x VoteExtender) ExtendVote(ctx context.Context) ([]byte, error) {
+	own := &x.executor.ownExtension
+	if own.precommit == x.precommit {
+		return own.data, nil
+	}
+	request := newFinalizeRequest(x.State, x.block, x.precommit.Block)
+	response, err := x.executor.config.Application.ExtendVote(ctx, &abci.RequestExtendVote{
+		Hash: request.Hash, Height: request.Height, Time: request.Time, Txs: request.Txs,
+		ProposedLastCommit: request.DecidedLastCommit, Misbehavior: request.Misbehavior,
+		NextValidatorsHash: request.NextValidatorsHash, ProposerAddress: request.ProposerAddress,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("ExtendVote at height %d: %w", request.Height, err)
+	}
+	if size := len(response.VoteExtension); size > chain.MaxExtensionBytes {
+		return nil, fmt.Errorf("ExtendVote at height %d returned %d bytes, limit is %d", request.Height, size,
+			chain.MaxExtensionBytes)
+	}
+	*own = ownExtension{x.precommit, response.VoteExtension}
+	return own.data, nil
+}
+
+// VerifyExtension reports whether the application accepts data from the validator at index.
+func (x VoteExtender) VerifyExtension(ctx context.Context, index int, data []byte) (bool, error) {
+	address, precommit := x.State.Validators.At(index).Address, x.precommit
+	response, err := x.executor.config.Application.VerifyVoteExtension(ctx, &abci.RequestVerifyVoteExtension{
+		Hash: precommit.Block.Hash[:], ValidatorAddress: address[:], Height: precommit.Height, VoteExtension: data,
+	})
+	if err != nil {
+		return false, fmt.Errorf("VerifyVoteExtension at height %d: %w", precommit.Height, err)
+	}
+	if response.IsStatusUnknown() {
+		return false, fmt.Errorf("VerifyVoteExtension at height %d returned status %v", precommit.Height, response.Status)
+	}
+	return response.IsAccepted(), nil
+}
+
+// collectExtensions precedes FinalizeBlock. A block that a later one follows needs no extensions.
+func (e *Executor) collectExtensions(ctx context.Context, state *chain.State, decision Decision) error {
+	if decision.CatchingUp || e.config.CollectExtensions == nil || !state.Params.HasVoteExtensions(state.Height+1) {
+		return nil
+	}
+	extender := VoteExtender{state, e, decision.Block, decision.Commit.Message}
+	return e.config.CollectExtensions(ctx, extender, decision.Commit)
+}

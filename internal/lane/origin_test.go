@@ -1,0 +1,96 @@
+package lane
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// waitForLane retries a submission as the pool does, and returns the first one that is not told to wait.
+func (n *testNode) waitForLane() *record {
+	for {
+		if submitted := n.submitNew(testTransactionBytes, 1); !errors.Is(submitted.refusal, ErrLanePending) {
+			return submitted
+		}
+		n.chain.Run(100 * time.Millisecond)
+	}
+}
+
+func TestSlowHandshakeOnlyDelaysSubmissions(t *testing.T) {
+	for _, isHalted := range []bool{false, true} {
+		c := startChain(t, chainOptions{powers: listEqualPowers(4), siteCount: 1})
+		c.isHalted = isHalted
+		// Each restart starts a new wait.
+		for range 2 {
+			c.Run(10 * time.Second)
+			c.nodes[3].Restart()
+			for _, node := range c.Nodes[:3] {
+				c.Connect(node, c.Nodes[3], 20*time.Millisecond)
+			}
+			c.Run(300 * time.Millisecond)
+			submitted := c.nodes[1].waitForLane()
+			if submitted.refusal != nil {
+				t.Fatalf("refusal is %v with isHalted %v, expected none", submitted.refusal, isHalted)
+			}
+			c.waitUntil(2*time.Second, "acceptance", func() bool { return submitted.acceptedAt != 0 })
+		}
+	}
+}
+
+func TestLossOfOtherSiteOnlyDelaysSubmissionsWhileChainCommits(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(6)})
+	c.isolateSites()
+	c.Run(100 * time.Millisecond)
+	c.requireAcceptance(2*time.Second, c.nodes[2].waitForLane())
+}
+
+func TestWaitForLaneIsBounded(t *testing.T) {
+	for name, test := range map[string]struct {
+		applyFault func(c *testChain)
+		maxDelay   time.Duration
+	}{
+		"silent node": {func(c *testChain) {
+			c.nodes[2].SetSilent(true)
+			c.Run(2 * time.Second)
+		}, 0},
+		"isolated site": {func(c *testChain) {
+			c.isHalted = true
+			c.isolateSites()
+			c.Run(time.Second)
+		}, 2500 * time.Millisecond},
+		"unproven peers": {func(c *testChain) {
+			c.isolateSites()
+			var reconnect func()
+			reconnect = func() {
+				c.Connect(c.Nodes[1], c.Nodes[2], 20*time.Millisecond)
+				c.Schedule(time.Second, reconnect)
+			}
+			reconnect()
+			c.Run(100 * time.Millisecond)
+		}, maxLaneWait + 200*time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startChain(t, chainOptions{powers: listEqualPowers(6)})
+			test.applyFault(c)
+			startedAt := c.Now()
+			err := c.nodes[2].waitForLane().refusal
+			if delay := c.Now() - startedAt; !errors.Is(err, ErrCutOff) || delay > test.maxDelay {
+				t.Fatalf("refusal is %v after %v, expected ErrCutOff within %v", err, delay, test.maxDelay)
+			}
+		})
+	}
+}
+
+func TestIsolatedSiteRefusesAfterOneMissedCommit(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(12)})
+	c.offerLoad(c.nodes, 200, 3*time.Second)
+	c.isHalted = true
+	for index := 1; index < len(c.nodes); index += 2 {
+		c.nodes[index].SetSilent(true)
+	}
+	c.Run(1600 * time.Millisecond)
+	if err := c.nodes[2].submitNew(testTransactionBytes, 1).refusal; !errors.Is(err, ErrCutOff) ||
+		errors.Is(err, ErrLanePending) {
+		t.Fatalf("refusal is %v, expected ErrCutOff without a wait", err)
+	}
+}

@@ -1,0 +1,90 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+)
+
+const (
+	// targetLag is about the queue of one router. Beyond it, links drop packets and connections stall for seconds.
+	targetLag = 120 * time.Millisecond
+	// maxLagSample bounds what one lane adds to the mean.
+	maxLagSample = time.Second
+	// The lanes also count as late while blocks take slowInterval of their time, and proposals leave out maxSpreadDelay of
+	// over one lane in heldDivisor. A distant region is then too far behind to show in this node's own lag.
+	slowInterval   = 1.1
+	maxSpreadDelay = 1500 * time.Millisecond
+	heldDivisor    = 7
+	// While peers catch up, the others serve them with their spare time, which is no load of the lanes. It counts as
+	// servingLoad for each part of the peers that is behind, up to maxServingLoad.
+	servingLoad    = 0.6
+	maxServingLoad = 0.1
+)
+
+// strain is what a node measures of the time that the lanes take.
+type strain struct {
+	// load is the lowest utilization that a quorum does not exceed.
+	load float64
+	// These tell how much later than at best the lanes arrive, in multiples of the target. The median grows with a queue
+	// at any link or core, and the mean also with packet loss on single connections.
+	medianLag, meanLag float64
+}
+
+func (t *laneTable) measureStrain() strain {
+	measured := strain{load: t.measureQuorumLoad()}
+	target, lags := t.mesh.Self.ScaleBackgroundPeriod(targetLag)+t.mesh.GetSchedulingDelay(), []float64{0}
+	for _, view := range t.listOpenLanes() {
+		if t.mesh.Now()-view.heardAt <= tickInterval { // The last sample of an idle lane precedes a burst.
+			lags = append(lags, float64(min(view.lag, maxLagSample))/float64(target))
+		}
+	}
+	slices.Sort(lags)
+	for _, lag := range lags {
+		if t.mesh.Self.Slowdown < 1 { // Otherwise the lag is that of the processor, and more lanes would add to it.
+			measured.meanLag += lag / float64(len(lags))
+		}
+	}
+	measured.medianLag = lags[(len(lags)-1)/2]
+	if t.isChainWaitingForLanes() {
+		measured.medianLag = max(measured.medianLag, 1/maxDecrease)
+	}
+	return measured
+}
+
+// isChainWaitingForLanes is false while the chain keeps its pace, so a minority cannot lower the rate by its reports.
+func (t *laneTable) isChainWaitingForLanes() bool {
+	if t.capacity.meanInterval <= slowInterval {
+		return false
+	}
+	views, heldCount := t.listOpenLanes(), 0
+	for _, view := range views {
+		if _, delay := t.transport.GetSpreadTip(view.Lane, t.isCurrent); delay > t.mesh.Self.ScaleDuration(maxSpreadDelay) {
+			heldCount++
+		}
+	}
+	return heldCount > len(views)/heldDivisor
+}
+
+// isCurrent reports whether peer follows the chain, as of its last status.
+func (t *laneTable) isCurrent(peer *mesh.Peer) bool {
+	return t.sites.peers[peer.Index].height >= t.capacity.commit.Height-maxJoinLag
+}
+
+// measureQuorumLoad samples the node and its usable peers. One that catches up is busy at any rate of the lanes.
+func (t *laneTable) measureQuorumLoad() float64 {
+	loads := []mesh.Sample[float64]{{Value: t.mesh.Self.Load, Power: t.mesh.Self.Power}}
+	var lagCount float64
+	for _, peer := range t.mesh.GetPeers() {
+		switch {
+		case !peer.IsUsable():
+		case !t.isCurrent(peer):
+			lagCount++
+		default:
+			loads = append(loads, mesh.Sample[float64]{Value: peer.Load, Power: peer.Power})
+		}
+	}
+	spareLoad := min(servingLoad*lagCount/(lagCount+float64(len(loads))), maxServingLoad)
+	return max(mesh.FindQuantile(loads, mesh.QuorumShare)-spareLoad, 0)
+}

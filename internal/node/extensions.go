@@ -1,0 +1,226 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/consensus"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+// Consensus counts a precommit without its vote extension, so the node collects those afterwards. Every validator
+// extends the decided block, even if it has not precommitted it, so that no minority can withhold the quorum of
+// extensions that the next proposal needs. docs/design/vote-extensions.md has the rules.
+const (
+	// executionWaitTimeout is how long the execution of a decided block waits for a quorum of accepted extensions.
+	executionWaitTimeout = 500 * time.Millisecond
+	// A proposer waits for the extension of every precommit until lateExtensionTimeout, for those of a quorum of the
+	// precommits until matchingQuorumTimeout, and for any quorum until anyQuorumTimeout.
+	lateExtensionTimeout  = 150 * time.Millisecond
+	matchingQuorumTimeout = 500 * time.Millisecond
+	anyQuorumTimeout      = 5 * time.Second
+	// From fallbackRound on, a proposer needs no quorum of extensions, and the application decides.
+	fallbackRound = 10
+)
+
+var errMissingExtensions = errors.New("accepted vote extensions hold two thirds of the power or less")
+
+// extendPrecommits has the extensions of requests signed beside the precommits. It requires the mutex.
+func (n *node) extendPrecommits(requests []consensus.KeyRequest) {
+	height := n.height.getNumber()
+	if !n.height.State.Params.HasVoteExtensions(height) {
+		return
+	}
+	keysByPrecommit := map[chain.Message][]chain.PublicKey{}
+	for _, request := range requests {
+		if message := request.Message; message.Height == height && message.Step == chain.StepPrecommit {
+			keysByPrecommit[message] = append(keysByPrecommit[message], request.Key)
+		}
+	}
+	for precommit, keys := range keysByPrecommit {
+		if held := n.height.blocks[precommit.Block]; held != nil && held.valid {
+			n.startTask(func() error {
+				data, err := n.executor.ExtendVote(n.ctx, held.block, precommit)
+				if err == nil {
+					n.signer.SignExtension(keys, precommit, data)
+				}
+				return err
+			})
+		}
+	}
+}
+
+// publishExtensions spreads what the signer has signed. It requires the mutex.
+func (n *node) publishExtensions(extensions []protocol.SignedExtension) {
+	for _, signed := range extensions {
+		if validators := n.height.State.GetSigners(signed.Height); validators != nil {
+			if index, isValidator := validators.IndexOf(signed.Key.Address()); isValidator {
+				n.network.PublishExtensions(chain.ExtensionGroup{
+					Height: signed.Height, Round: signed.Round, Extensions: map[int]chain.Extension{index: signed.Extension},
+				})
+			}
+		}
+	}
+}
+
+// findOwnValidators returns the node's keys in validators, by index.
+func (n *node) findOwnValidators(validators *chain.ValidatorSet) map[int]chain.PublicKey {
+	keys := map[int]chain.PublicKey{}
+	for _, key := range n.listKeys() {
+		if index, isValidator := validators.IndexOf(key.Address()); isValidator {
+			keys[index] = key
+		}
+	}
+	return keys
+}
+
+// signMissingExtensions has data signed by each of the node's keys that has no extension for commit yet.
+func (n *node) signMissingExtensions(validators *chain.ValidatorSet, commit *chain.VoteGroup, data []byte) {
+	group, _ := n.network.GetExtensions(commit)
+	keys := n.findOwnValidators(validators)
+	for index := range group.Extensions {
+		delete(keys, index)
+	}
+	n.signer.SignExtension(slices.Collect(maps.Values(keys)), commit.Message, data)
+}
+
+// collectExtensions runs before the application executes a decided block, which ends its calls for that height. It
+// stores the result, so that a crash of every node loses no extension.
+func (n *node) collectExtensions(ctx context.Context, extender execution.VoteExtender, commit *chain.VoteGroup) error {
+	n.network.SetExtensionRound(commit)
+	if len(n.listKeys()) == 0 {
+		return nil
+	}
+	record := &store.Extensions{
+		Accepted: chain.ExtensionGroup{Height: commit.Height, Round: commit.Round, Extensions: map[int]chain.Extension{}},
+	}
+	if validators := extender.State.Validators; len(n.findOwnValidators(validators)) > 0 {
+		data, err := extender.ExtendVote(ctx)
+		if err != nil {
+			return err
+		}
+		record.OwnData, record.HasOwnData = data, true
+		n.signMissingExtensions(validators, commit, data)
+	}
+	if err := n.verifyExtensions(ctx, extender, commit, record); err != nil {
+		return err
+	}
+	n.lastExtensions.Store(record)
+	return n.store.SaveExtensions(record)
+}
+
+// verifyExtensions adds the application's verdicts to record, until it has accepted a quorum or the timeout expires.
+func (n *node) verifyExtensions(
+	ctx context.Context, extender execution.VoteExtender, commit *chain.VoteGroup, record *store.Extensions,
+) error {
+	validators, timeout := extender.State.Validators, time.After(executionWaitTimeout)
+	ownKeys := n.findOwnValidators(validators)
+	var isDecided bool // A catch-up does not wait.
+	n.runLocked(func() { isDecided = n.decidedHeight == commit.Height })
+	for {
+		group, changed := n.network.GetExtensions(commit)
+		for index := range group.ListSigners().Without(record.Accepted.ListSigners()).Without(record.Rejected).All() {
+			extension := group.Extensions[index]
+			_, isOwnKey := ownKeys[index]
+			isAccepted := isOwnKey && bytes.Equal(extension.Data, record.OwnData)
+			if !isAccepted {
+				var err error
+				if isAccepted, err = extender.VerifyExtension(ctx, index, extension.Data); err != nil {
+					return err
+				}
+			}
+			if isAccepted {
+				record.Accepted.Extensions[index] = extension
+			} else {
+				record.Rejected.Set(index)
+			}
+		}
+		if !isDecided || validators.HasQuorum(validators.SumPower(record.Accepted.ListSigners())) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return nil
+		}
+	}
+}
+
+// getLastExtensions returns what collectExtensions has stored for commit, or an empty record.
+func (n *node) getLastExtensions(commit *chain.VoteGroup) *store.Extensions {
+	record := n.lastExtensions.Load()
+	if record.Accepted.Height == commit.Height && record.Accepted.Round == commit.Round {
+		return record
+	}
+	return &store.Extensions{}
+}
+
+// restoreExtensions spreads the extensions of the last commit, which the network lacks after a start or a catch-up. It
+// requires the mutex.
+func (n *node) restoreExtensions() {
+	state, commit := n.height.State, n.height.LastCommit
+	if commit == nil || !state.Params.HasVoteExtensions(state.Height) {
+		return
+	}
+	record := n.getLastExtensions(commit)
+	n.network.PublishExtensions(record.Accepted)
+	if record.HasOwnData {
+		n.startTask(func() error {
+			n.signMissingExtensions(state.LastValidators, commit, record.OwnData)
+			return nil
+		})
+	}
+}
+
+// addLastExtensions gives the request for a block in round the extensions of its last commit. If a quorum of that
+// commit has one, it removes the other precommits, so that the application sees the same validators in both.
+func (n *node) addLastExtensions(
+	request *execution.BuildRequest, validators *chain.ValidatorSet, decided *chain.VoteGroup, round int32,
+) error {
+	if request.LastCommit.Round != decided.Round {
+		request.LastCommit = decided
+	}
+	commit, rejected, startTime := request.LastCommit, n.getLastExtensions(decided).Rejected, time.Now()
+	hasQuorum := func(signers chain.Bitmap) bool { return validators.HasQuorum(validators.SumPower(signers)) }
+	for {
+		group, changed := n.network.GetExtensions(commit)
+		if changed == nil {
+			return execution.ErrStaleHeight
+		}
+		signers := group.ListSigners()
+		usable, elapsed := signers.Without(rejected), time.Since(startTime)
+		isComplete, timeout := commit.Signers.Without(signers).Count() == 0, anyQuorumTimeout
+		matching := usable.Intersect(commit.Signers)
+		switch {
+		case hasQuorum(matching) && isComplete:
+			usable, timeout = matching, 0
+		case hasQuorum(matching):
+			usable, timeout = matching, lateExtensionTimeout
+		case hasQuorum(usable) || round >= fallbackRound:
+			timeout = matchingQuorumTimeout
+		case elapsed >= timeout:
+			return errMissingExtensions
+		}
+		if elapsed >= timeout {
+			maps.DeleteFunc(group.Extensions, func(index int, _ chain.Extension) bool { return !usable.Has(index) })
+			request.Extensions = &group
+			if hasQuorum(matching) {
+				request.LastCommit = commit.Select(matching)
+			}
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(timeout - elapsed):
+		case <-n.ctx.Done():
+			return n.ctx.Err()
+		}
+	}
+}

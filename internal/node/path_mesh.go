@@ -1,5 +1,0 @@
-//go:build mesh
-
-package node
-
-const isMeshDefault = true

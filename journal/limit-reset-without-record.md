@@ -1,11 +1,0 @@
-# A key without any record cannot know of a reset
-
-**Found by:** reading the code, while fixing [resets without marks](bug-reset-pinned-without-marks.md).
-
-**Symptom:** A chain is reset under its chain ID, and every log of a key is lost. The key returns from a file without history, or from an
-admin home that never pinned the former genesis. It signs its old heights again.
-
-**Why no fix is possible:** That file or home, the new genesis and every message of the new chain equal those of a run in which the former
-chain never existed. There the key must sign. The two votes conflict because CometBFT's sign bytes, which light clients verify, name only the chain ID.
-
-**Test:** `test/known/reset_without_record.py`. A home or record that names the former genesis [is refused](one-genesis-per-chain-id.md).

@@ -1,0 +1,81 @@
+//go:build integration
+
+package upgrade
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+// waitForLiveness waits until the node at index reports the flag of /status with that name.
+func (n *network) waitForLiveness(index int, flag string) {
+	shell.WaitUntil(n.t, fmt.Sprintf("node %d reports %s", index, flag), func() bool {
+		_, err := n.Try(fmt.Sprintf("curl -s %s/status | jq -e .result.liveness.%s", n.getRPCURL(index), flag))
+		return err == nil
+	})
+}
+
+func TestPendingTransactionsCommitAfterAnUpgradeAtHaltHeight(t *testing.T) {
+	const transferCount, amount = 5, 7
+	n := newNetwork(t, thirdRelease)
+	n.startValidators()
+	n.startNode(archiveIndex)
+	n.waitUntilQueriesAnswer()
+	senders := make([]*client.Key, validatorCount)
+	for index := range senders {
+		senders[index] = client.GenerateKey()
+		n.Run(fmt.Sprintf("haltsafe tx transfer %v 1000000 --key-file owner.json --node $RPC", senders[index].Address()))
+	}
+	var customer client.Address
+	require.NoError(t, customer.UnmarshalText([]byte(n.Run("echo $CUSTOMER"))))
+
+	// Without half of the power, no block takes the transfers before the halt height.
+	n.kill["signer2/a"]()
+	n.kill["signer3/a"]()
+	for index := range validatorCount {
+		n.waitForLiveness(index, "halted")
+	}
+	haltHeight := getHeight(t, n.getClient(0))
+	for index, sender := range senders {
+		for nonce := range uint64(transferCount) {
+			transfer := client.NewTransfer(customer, amount)
+			transfer.Nonce, transfer.Fee = nonce, 1000
+			signed, err := sender.Sign("upgrade-1", transfer)
+			require.NoError(t, err)
+			shell.WaitUntil(t, "the release accepts a transfer", func() bool {
+				result, err := n.getClient(index).BroadcastTxSync(t.Context(), signed)
+				return err == nil && result.Code == 0
+			})
+		}
+	}
+	for index := range validatorCount {
+		home := fmt.Sprint("node", index)
+		n.kill[home]()
+		n.kill[home] = n.Start(home, fmt.Sprintf("haltsafe node start --home %s --halt-height %d", home, haltHeight))
+		n.waitForLiveness(index, "at_halt_height")
+	}
+
+	// The archive node stays on the release.
+	delete(n.kill, fmt.Sprint("node", archiveIndex))
+	n.killProcesses()
+	installUpgrade(t, n.Shell)
+	n.startValidators()
+	n.waitUntilAllKeysSign()
+	n.waitUntilQueriesAnswer()
+	shell.WaitUntil(t, "every transfer commits", func() bool {
+		return n.getCustomerBalance() == validatorCount*transferCount*amount
+	})
+	for _, log := range []string{"logs/*-node[0-3]", "logs/*-node4"} {
+		shell.WaitUntil(t, log+" names the mismatch of the protocols", func() bool {
+			_, err := n.Try("grep -q 'upgrade the older node' " + log)
+			return err == nil
+		})
+	}
+	require.Equal(t, haltHeight, getHeight(t, n.getClient(archiveIndex)))
+	n.requireNoConflictingSignature()
+}
