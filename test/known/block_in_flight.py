@@ -1,3 +1,4 @@
+# Expected failure (race): block \d+ was applied with 90% of the power down
 """A block and its votes reach a paused node. Their sender, with 90%, has stopped when the node continues."""
 from harness.native import *
 

@@ -1,3 +1,4 @@
+# Expected failure (race): the follower applied blocks \[.*\] s after
 """Two validators make up six late blocks in a burst, and are killed. A slow link delivers that burst to a follower.
 
 CONTROL=1 delivers the same bytes together, at the end of the same period.

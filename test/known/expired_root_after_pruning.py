@@ -1,3 +1,4 @@
+# Expected failure (race): no signature within 30 s; .* a pin: True
 """Nodes of 2c8fdea prune every commit that two thirds of a backup's trust root have signed. The root then expires.
 
 CONTROL=1 runs the current release from the start, which keeps such a commit.

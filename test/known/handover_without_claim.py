@@ -1,3 +1,4 @@
+# Expected failure: no block within 30 s with 80% online; the chain resumed after confirm-moved
 """All nodes stop after a handover, so its claim is lost. The chain continues without the key, and later needs it.
 
 CONTROL=1 restarts the key's node with the others.

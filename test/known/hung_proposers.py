@@ -1,3 +1,4 @@
+# Expected failure (race): a block took \d+ s
 """PrepareProposal hangs at 13 of 40 equal validators with consecutive turns. CONTROL=1 kills their nodes instead."""
 from harness.external import *
 

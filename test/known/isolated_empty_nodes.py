@@ -1,3 +1,4 @@
+# Expected failure (race): error: .* ABCI allows no snapshot after InitChain
 """InitChain replaces the validators. The two new nodes of a key, whose new signer has only the genesis pin, reach only each
 other for a minute, and then need a snapshot. CONTROL=1 starts only one of them.
 """

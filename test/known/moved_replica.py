@@ -1,3 +1,4 @@
+# Expected failure: no block within 30 s with 100% online; the chain resumed after confirm-moved
 """The only replica of a key that the chain needs moves to another path, which gives it another identity."""
 from harness.native import *
 

@@ -1,3 +1,4 @@
+# Expected failure: halted with 75% online; resumed after the witness started: True
 """Replica a loses its log while the witness is down, and rejoins by a claim. Later another signer restarts in a halt.
 
 CONTROL=1 keeps the log.

@@ -1,3 +1,4 @@
+# Expected failure (race): the last transaction executed before \d+ earlier
 """A node with an external application crashes with a backlog, and its client continues at another node.
 CONTROL=1 sends the backlog there first."""
 from harness.external import *

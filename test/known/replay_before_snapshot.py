@@ -1,3 +1,4 @@
+# Expected failure: the node waits: .*OfferSnapshot returned REJECT
 """A stopped node's external application is emptied, and peers prune its next block. The application restores snapshots only
 while it is empty. CONTROL=1 deletes the node's data/ too.
 """

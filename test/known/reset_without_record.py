@@ -1,3 +1,4 @@
+# Expected failure (race): [1-9]\d* slots were signed twice
 """Others reuse the ID of a chain, and a key is recovered from an admin home that predates every pin.
 
 Nothing then shows the former chain, and the key signs its heights again. CONTROL=1 recovers from the current admin home, which is refused.

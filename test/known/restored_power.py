@@ -1,3 +1,4 @@
+# Expected failure: no block within 30 s with 70% online; the chain resumed with 100%
 """70% of the power returns to a halted chain, but 30 of those 70 points have lost their signer's disk."""
 from harness.native import *
 

@@ -1,3 +1,4 @@
+# Expected failure: the chain halted until the fourth validator returned
 """Of four validators of power 1, one rotates to a key that no node uses yet, and then another is stopped."""
 from harness.native import *
 

@@ -1,3 +1,4 @@
+# Expected failure (race): with a and w running, the key missed heights
 """Replica a is paused for 3 s, and b dies just before it resumes. a and w must sign every block.
 
 CONTROL=1 pauses a for 0.5 s.

@@ -1,3 +1,4 @@
+# Expected failure: a halt was reported after \d+ s, and the chain continued
 """Every validator's application takes 20 s for one block, and nothing fails."""
 from harness.external import *
 

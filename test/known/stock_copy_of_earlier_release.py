@@ -1,3 +1,4 @@
+# Expected failure (race): votes with two timestamps: 
 """The first election vote and the claim of a copy on 2c8fdea sign one precommit with two timestamps.
 
 CONTROL=1 runs both copies on this version.

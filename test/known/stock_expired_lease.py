@@ -1,3 +1,4 @@
+# Expected failure: the chain did not resume after block \d+ within 75 s
 """A chain stays halted with over two thirds online, although no replica has restarted and a reference RPC is attached.
 
 The key's node (30%) is down for 14 blocks. Another validator (20%) then fails, and the node returns: 80% is online.

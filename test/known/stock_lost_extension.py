@@ -1,3 +1,4 @@
+# Expected failure: the other validator lacks the key's precommit
 """A CometBFT node gets a precommit with an extension signed, and fails together with its replica. The round cannot end.
 
 A privval socket stands for that node. CONTROL=1 leaves the replica running.

@@ -1,3 +1,4 @@
+# Expected failure (race): recovered at height \d+; the old cluster has signed
 """After `signer recover` of a CometBFT key, the old replica returns without its log while the new one is down, and signs.
 
 CONTROL=1 runs `signer status` with the old admin home first.

@@ -1,3 +1,4 @@
+# Expected failure (race): no block within 30 s of the refused prevote
 """The key's locked node is reset, and the key is imported with a state file that lacks its lock.
 
 The resume takes a partial lock from the node's RPC, which refuses the nil prevote that the chain needs. CONTROL=1 imports the lock.

@@ -1,3 +1,4 @@
+# Expected failure: the old cluster has the record of the recovery: False
 """A CometBFT key is recovered from an admin backup that predates a migration away and back. `signer status` with that home
 does not retire the key on the old replica, so stock_old_cluster.py has no workaround.
 

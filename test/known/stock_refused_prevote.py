@@ -1,3 +1,4 @@
+# Expected failure (race): the key has no prevote in round 1
 """Replica b is cut off from a precommit, and accepts a prevote for another block. The key then has no prevote in that round.
 
 Privval sockets stand for the nodes. CONTROL=1 omits the request during the partition.

@@ -1,3 +1,4 @@
+# Expected failure (race): [1-9]\d* slots were signed twice
 """A CometBFT chain is reset under its ID, and a replica returns from a backup that predates the first block it verified.
 
 Nothing then shows the former chain, and the key signs its heights again. CONTROL=1 restores a later backup, which gets no vote.

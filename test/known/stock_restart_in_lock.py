@@ -1,3 +1,4 @@
+# Expected failure (race): no block within 30 s .* after a restart of the node
 """Every replica restarts while a CometBFT v1.0.1 node is locked and its peer port is unreachable for them.
 
 Its nil prevote is refused, and the chain waits for a restart of the node. CONTROL=1 omits the restart of the replicas.

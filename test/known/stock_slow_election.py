@@ -1,3 +1,4 @@
+# Expected failure (race): has_lease=False after \d+ blocks
 """A restarted stock key whose precommits often miss the commit needs hundreds of blocks for its election.
 
 The node gets 70% of its precommits after the next block was proposed. CONTROL=1 delays none.

@@ -1,3 +1,4 @@
+# Expected failure (race): no block \d+ after the third replica's return
 """With three key holders, c is down while a and b split a slot. c returns with its log. No log is lost.
 
 CONTROL=1 omits the partition of 0.6 s. SIGNER_BINARY selects the release, and REPLICAS=abw a witness in place of c.

@@ -1,3 +1,4 @@
+# Expected failure: the upgrade retired the key
 """The upgrade retires a stock key that has never signed, and that returned under 2c8fdea with --no-history.
 
 A second import must end the retirement. CONTROL=1 omits the upgrade.
