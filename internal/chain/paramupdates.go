@@ -23,8 +23,8 @@ func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams, rules RulesVersion
 	if err == nil {
 		err = current.ValidateUpdate(update, height)
 	}
-	if err == nil && updated.ABCI.VoteExtensionsEnableHeight != 0 && rules < RulesV4 {
-		err = fmt.Errorf("vote extensions need rules version %d, but version %d is in force", RulesV4, rules)
+	if err == nil && updated.ABCI.VoteExtensionsEnableHeight != 0 && rules < RulesV5 {
+		err = fmt.Errorf("vote extensions need rules version %d, but version %d is in force", RulesV5, rules)
 	}
 	if err != nil {
 		return p, fmt.Errorf("the application's update of the consensus parameters cannot be applied: %w", err)

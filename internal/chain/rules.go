@@ -18,7 +18,8 @@ const (
 	RulesV2
 	RulesV3
 	RulesV4
-	NewestRules = RulesV4
+	RulesV5
+	NewestRules = RulesV5
 )
 
 // MaxActiveValidators is the largest set that can complete a halt proof, whose attestations share one message.

@@ -12,12 +12,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 )
 
-func TestVoteExtensionsNeedFourthRules(t *testing.T) {
+func TestVoteExtensionsNeedFifthRules(t *testing.T) {
 	params := chaintest.NewChain(1).State.Params
 	update := &cmtproto.ConsensusParams{Abci: &cmtproto.ABCIParams{VoteExtensionsEnableHeight: 100}}
-	_, err := params.ApplyUpdate(update, chain.RulesV3, 1)
-	require.ErrorContains(t, err, "vote extensions need rules version 4")
-	_, err = params.ApplyUpdate(update, chain.RulesV4, 1)
+	_, err := params.ApplyUpdate(update, chain.RulesV4, 1)
+	require.ErrorContains(t, err, "vote extensions need rules version 5")
+	_, err = params.ApplyUpdate(update, chain.RulesV5, 1)
 	require.NoError(t, err)
 }
 

@@ -119,8 +119,8 @@ func StateFromProto(wire *chainpb.State) (*State, error) {
 	state.Claims, errs[6] = ClaimTableFromProto(wire.GetClaims())
 	state.EvidenceSubjects, errs[8] = evidenceSubjectsFromProto(wire.GetEvidenceSubjects())
 	state.History, errs[9] = historyFromProto(wire.GetHistory())
-	// Only rules version 4 has a genesis above height 0.
-	if state.Height > 0 && (state.Rules < RulesV4 || wire.GetLastValidators() != nil) {
+	// A genesis above height 0 needs rules version 5.
+	if state.Height > 0 && (state.Rules < RulesV5 || wire.GetLastValidators() != nil) {
 		state.LastValidators, errs[7] = ValidatorSetFromProto(wire.GetLastValidators())
 	}
 	if err := errors.Join(errs[:]...); err != nil {

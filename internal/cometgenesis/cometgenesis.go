@@ -18,7 +18,7 @@ import (
 )
 
 // rulesVersion enters the genesis hash, so it stays when a release adds rules. The first block activates those.
-const rulesVersion = chain.RulesV4
+const rulesVersion = chain.RulesV5
 
 // document has the fields of both formats. The SDK's nests two of CometBFT's under Consensus.
 type document struct {

@@ -65,8 +65,8 @@ func TestNegotiateHighestCommonVersion(t *testing.T) {
 	require.EqualValues(t, maxProtocolVersion, version)
 	_, err = receiveHello(0, 1)
 	require.ErrorContains(t, err, "speaks protocol versions 1 to 1")
-	_, err = receiveHello(2, 2)
-	require.ErrorContains(t, err, "versions 2 to 2, and this node 3 to 3: upgrade the older node")
+	_, err = receiveHello(3, 3)
+	require.ErrorContains(t, err, "versions 3 to 3, and this node 4 to 4: upgrade the older node")
 	_, err = receiveHello(maxProtocolVersion+1, maxProtocolVersion+2)
 	require.ErrorIs(t, err, errIncompatible)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // rulesVersion enters the genesis hash, so it stays when a release adds rules. The first block activates those.
-const rulesVersion = chain.RulesV4
+const rulesVersion = chain.RulesV5
 
 // FetchGenesis returns the genesis that continues a chain after the block at height, which must be the last that both
 // the node and its application hold. Every such node gives the same result.

@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Get returns the number of the release.
-func Get() string { return "0.4.0" }
+func Get() string { return "0.5.0" }
 
 // GetBuild returns the module version that the Go toolchain derived from the tag or commit.
 func GetBuild() string {

@@ -86,7 +86,7 @@ func (n *network) killInMidHeight() (height int64, blockHash string) {
 }
 
 var releasedRules = map[string]chain.RulesVersion{
-	firstRelease: chain.RulesV1, secondRelease: chain.RulesV2, thirdRelease: chain.RulesV3,
+	firstRelease: chain.RulesV1, secondRelease: chain.RulesV2, thirdRelease: chain.RulesV3, fourthRelease: chain.RulesV4,
 }
 
 func (n *network) requireActivation(lockedHeight int64, lockedHash string) {

@@ -15,8 +15,8 @@ import (
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
-// The commits of releases 0.1.0, 0.2.0 and 0.3.0.
-const firstRelease, secondRelease, thirdRelease = "229d78f", "2c8fdea", "a30c9c97"
+// The commits of releases 0.1.0 to 0.4.0.
+const firstRelease, secondRelease, thirdRelease, fourthRelease = "229d78f", "2c8fdea", "a30c9c97", "7df23c41"
 
 // binaryDirectory holds haltsafe and recorder of this tree, and a directory with those of each release.
 var binaryDirectory string
@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	if output, err := exec.Command("bash", "-euo", "pipefail", "-c", buildScript,
-		binaryDirectory, firstRelease, secondRelease, thirdRelease).CombinedOutput(); err != nil {
+		binaryDirectory, firstRelease, secondRelease, thirdRelease, fourthRelease).CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build the releases and this tree: %v: %s", err, output))
 	}
 	m.Run()
@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 
 func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{firstRelease, secondRelease, thirdRelease} {
+	for _, release := range []string{firstRelease, secondRelease, thirdRelease, fourthRelease} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }
