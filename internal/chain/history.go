@@ -99,7 +99,7 @@ func (h *History) findTime(height int64) int64 {
 // advanceHistory returns the history after the next block, which has blockTime.
 func (s *State) advanceHistory(blockTime int64) *History {
 	height, previous := s.Height+1, cmp.Or(s.History, &History{})
-	next := &History{expiredHeight: previous.computeExpiredHeight(s.Params, height, blockTime)}
+	next := &History{expiredHeight: previous.computeExpiredHeight(s, height, blockTime)}
 	for _, sample := range previous.times.selectFrom(next.expiredHeight + 1) {
 		lowestBit := sample.height & -sample.height
 		if height-sample.height < max(exactTimeCount, timeSampleDensity*lowestBit) {
@@ -121,11 +121,19 @@ func (s *State) advanceHistory(blockTime int64) *History {
 	return next
 }
 
-// computeExpiredHeight follows CometBFT once the application has set the parameters: an offense then
-// expires only when it is too old in both blocks and time.
-func (h *History) computeExpiredHeight(params Params, height, blockTime int64) int64 {
+// hasEvidenceDuration reports whether the application has chosen a max_age_duration. Before RulesV5, an update of any
+// parameter counted as such a choice.
+func (s *State) hasEvidenceDuration() bool {
+	return s.Params.updated != nil &&
+		(s.Rules < RulesV5 || s.Params.updated.Evidence.MaxAgeDuration != s.Params.GetEvidencePeriod())
+}
+
+// computeExpiredHeight follows CometBFT if state hasEvidenceDuration: an offense then expires only when it is too old
+// in both blocks and time.
+func (h *History) computeExpiredHeight(state *State, height, blockTime int64) int64 {
+	params := state.Params
 	expiredHeight := height - params.MaxEvidenceAgeBlocks
-	if params.updated != nil {
+	if state.hasEvidenceDuration() {
 		var expiredByTime int64
 		for _, sample := range h.times {
 			if blockTime-sample.value > int64(params.updated.Evidence.MaxAgeDuration) {

@@ -143,3 +143,18 @@ func TestOffenseOutsideThePunishedRangeStaysPunishable(t *testing.T) {
 		}
 	}
 }
+
+func TestNewBlockSizeKeepsTheEvidenceAge(t *testing.T) {
+	const maxAge, blockCount = 300, 400
+	for rules, isExpired := range map[chain.RulesVersion]bool{chain.RulesV4: false, chain.RulesV5: true} {
+		state, err := chaintest.NewChain(100).Genesis.NewState()
+		require.NoError(t, err)
+		state.Rules, state.Params.MaxEvidenceAgeBlocks = rules, maxAge
+		update := &cmtproto.ConsensusParams{Block: &cmtproto.BlockParams{MaxBytes: 8 << 20, MaxGas: -1}}
+		for range blockCount {
+			state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{ConsensusParamUpdates: update})
+		}
+		_, err = state.CheckEvidenceSubject(newUnsignedEvidence(state.Validators.At(0), blockCount-maxAge))
+		require.Equal(t, isExpired, err != nil, "rules version %d: %v", rules, err)
+	}
+}
