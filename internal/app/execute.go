@@ -27,6 +27,7 @@ func (s *state) executeBlock(
 	response := &abcitypes.ResponseFinalizeBlock{TxResults: make([]*abcitypes.ExecTxResult, len(request.Txs))}
 	// Slashing comes first, so that no stake leaves in the block that carries the evidence.
 	s.slashOffenders(request.Misbehavior)
+	slashEventCount := len(s.events)
 	votes := s.mergeVotes(request.DecidedLastCommit.Votes)
 	s.trackDowntime(votes)
 	s.distributeRewards(votes)
@@ -47,7 +48,7 @@ func (s *state) executeBlock(
 			response.TxResults[index] = &abcitypes.ExecTxResult{Code: code, Events: s.events.takeEvents()}
 		}
 	}
-	s.completeUnbondings()
+	s.completeUnbondings(slashEventCount)
 	response.Events = append(response.Events, s.events.takeEvents()...)
 	s.updateExcessRecords(initialRecordCount)
 	response.ValidatorUpdates = s.updateValidatorSet(votes)

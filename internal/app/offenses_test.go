@@ -197,7 +197,7 @@ func TestEvidenceAndUndelegationsDuringAPendingSlash(t *testing.T) {
 			current.Height++
 			undelegation := network.sign(3+step%2, newOperation(transaction.KindUndelegate, 0, 400))
 			require.Zero(t, current.executeTransaction(undelegation))
-			current.completeUnbondings()
+			current.completeUnbondings(0)
 			current.continueSlashes(1)
 			requireInvariants(t, current)
 		}

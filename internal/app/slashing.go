@@ -3,6 +3,7 @@ package app
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 
@@ -13,9 +14,6 @@ import (
 )
 
 const (
-	// maxSlashedRecords bounds the delegations and unbondings that one block slashes. Each has events, and a
-	// block's results must fit one stored record and one message.
-	maxSlashedRecords = 50_000
 	// notPunished is the PunishedHeight of a validator's first slash, and of each slash of an offenseRecord. Only
 	// those reach delegations.
 	notPunished = math.MaxInt64
@@ -55,7 +53,7 @@ func (s *state) slashOffenders(misbehaviors []abcitypes.Misbehavior) {
 			s.reportOffenseV3(address, misbehavior.Height, isFirstOffense)
 		}
 	}
-	s.continueSlashes(maxSlashedRecords)
+	s.advanceSlashes()
 }
 
 // reportOffenseV3 serves a validator whose first slash precedes rules version 4, and so has reached all later stake.
@@ -84,16 +82,7 @@ func (s *state) newPendingSlash(offenseHeight int64, hasDelegations bool) pendin
 	}
 }
 
-func (s *state) continueSlashes(budget int) {
-	for budget > 0 && s.pendingSlashes.Len() > 0 {
-		for key, slash := range s.pendingSlashes.Select(nil) {
-			budget = s.continueSlash(key, slash, budget)
-			break // It may have been removed.
-		}
-	}
-}
-
-// continueSlash slashes at most budget records, and returns the rest of the budget.
+// continueSlash slashes at most budget records, and returns the rest of the budget, which can be negative.
 func (s *state) continueSlash(key slashKey, slash pendingSlash, budget int) int {
 	initialBurned, scope := s.Burned, s.getSlashScope(key, slash)
 	if slash.HasDelegations {
@@ -105,19 +94,23 @@ func (s *state) continueSlash(key slashKey, slash pendingSlash, budget int) int 
 	} else {
 		s.completeSlash(key)
 	}
-	s.events.addEvent("slash",
-		newAddressAttribute(AttributeValidator, key.Validator), newNumberAttribute("burned", s.Burned-initialBurned))
+	s.addSlashEvent(key.Validator, s.Burned-initialBurned)
 	return budget
+}
+
+func (s *state) addSlashEvent(address Address, burned uint64) {
+	s.events.addEvent("slash", newAddressAttribute(AttributeValidator, address), newNumberAttribute("burned", burned))
 }
 
 func (s *state) computePenalty(stake uint64) uint64 {
 	return takeFraction(stake, s.Params.SlashBasisPoints, transaction.BasisPointsPerUnit)
 }
 
-func (s *state) slashDelegations(address Address, scope slashScope, slash *pendingSlash, limit int) (recordCount int) {
+func (s *state) slashDelegations(address Address, scope slashScope, slash *pendingSlash, limit int) (cost int) {
 	// Collected first: a 100% penalty deletes records, which reorders the table.
 	var keys []delegationKey
-	for position := range s.delegations.Len() {
+	readCount := s.delegations.Len()
+	for position := range readCount {
 		if key := s.delegations.Key(position); matchValidator(key, address) && slash.hasDelegator(Address(key)) {
 			keys = append(keys, delegationKey{Address(key), address})
 		}
@@ -135,15 +128,18 @@ func (s *state) slashDelegations(address Address, scope slashScope, slash *pendi
 		s.Burned += penalty
 	}
 	s.validators.Put(address, offender)
-	return len(keys)
+	return s.computeSlashCost(len(keys), readCount)
 }
 
 func (p *pendingSlash) hasDelegator(delegator Address) bool {
 	return p.HasDelegations && bytes.Compare(delegator[:], p.NextDelegator[:]) >= 0
 }
 
-func (s *state) slashUnbondings(address Address, scope slashScope, slash *pendingSlash, limit int) (recordCount int) {
-	for ; slash.NextSequence < slash.EndSequence && recordCount < limit; slash.NextSequence++ {
+func (s *state) slashUnbondings(address Address, scope slashScope, slash *pendingSlash, limit int) (cost int) {
+	recordCount, readCount := 0, 0
+	getCost := func() int { return s.computeSlashCost(recordCount, readCount) }
+	for ; slash.NextSequence < slash.EndSequence && getCost() < limit; slash.NextSequence++ {
+		readCount++
 		position, found := s.unbondings.Find(binary.BigEndian.AppendUint64(nil, slash.NextSequence))
 		if !found || !matchValidator(s.unbondings.Value(position), address) {
 			continue
@@ -151,7 +147,7 @@ func (s *state) slashUnbondings(address Address, scope slashScope, slash *pendin
 		recordCount++
 		s.slashUnbonding(scope, slash.NextSequence)
 	}
-	return recordCount
+	return getCost()
 }
 
 func (s *state) slashUnbonding(scope slashScope, sequence uint64) {
@@ -176,12 +172,39 @@ func (s *state) applyPendingSlash(source delegationKey, sequence uint64) {
 	}
 }
 
+func (p *pendingSlash) hasUnbonding(sequence uint64) bool {
+	return p.NextSequence <= sequence && sequence < p.EndSequence
+}
+
+// settleUnbonding precedes the removal of an unbonding of the validator with address from sequence. It applies the
+// slashes that have yet to reach that entry, and if isFinal also those that have not begun. It returns the entry.
+func (s *state) settleUnbonding(sequence uint64, address Address, isFinal bool) unbonding {
+	initialBurned := s.Burned
+	for key, slash := range s.selectPendingSlashes(address) {
+		if slash.hasUnbonding(sequence) {
+			s.slashUnbonding(s.getSlashScope(key, slash), sequence)
+		}
+	}
+	if record, _ := s.offenses.Get(address); isFinal && record.Pending != record.Reported {
+		s.slashUnbonding(slashScope{record.Reported, record.Pending.EarliestHeight}, sequence)
+	}
+	if s.Burned > initialBurned {
+		s.addSlashEvent(address, s.Burned-initialBurned)
+	}
+	entry, _ := s.unbondings.Get(sequence)
+	return entry
+}
+
+func (s *state) selectPendingSlashes(address Address) iter.Seq2[slashKey, pendingSlash] {
+	return s.pendingSlashes.Select(func(key, _ []byte) bool { return Address(key) == address })
+}
+
 func (s *state) isUnbondingAwaitingSlash(sequence uint64, address Address) bool {
 	if record, _ := s.offenses.Get(address); record.Pending != record.Reported {
 		return true
 	}
-	for _, slash := range s.pendingSlashes.Select(func(key, _ []byte) bool { return Address(key) == address }) {
-		if slash.NextSequence <= sequence && sequence < slash.EndSequence {
+	for _, slash := range s.selectPendingSlashes(address) {
+		if slash.hasUnbonding(sequence) {
 			return true
 		}
 	}

@@ -24,20 +24,28 @@ func (s *state) enqueueUnbonding(entry unbonding) {
 }
 
 // completeUnbondings returns the stake whose unbonding period has ended. The
-// period is constant, so the queue is ordered by completion height.
-func (s *state) completeUnbondings() {
+// period is constant, so the queue is ordered by completion height. slashEventCount is the number of events
+// that this block's slashes have had.
+func (s *state) completeUnbondings(slashEventCount int) {
+	maxEventCount := maxCompletedUnbondings
+	if s.Rules >= chain.RulesV5 {
+		maxEventCount -= slashEventCount
+	}
 	for ; s.FirstUnbonding < s.NextUnbonding; s.FirstUnbonding++ {
 		entry, found := s.unbondings.Get(s.FirstUnbonding)
 		switch {
 		case !found:
 			continue
 		case s.Height < entry.StartHeight+s.getUnbondingDelay(), s.Rules < chain.RulesV3 && s.isFrozen(entry),
-			s.isUnbondingAwaitingSlash(s.FirstUnbonding, entry.Key.Validator),
-			s.Rules >= chain.RulesV3 && len(s.events) == maxCompletedUnbondings:
+			s.Rules < chain.RulesV5 && s.isUnbondingAwaitingSlash(s.FirstUnbonding, entry.Key.Validator),
+			s.Rules >= chain.RulesV3 && len(s.events) >= maxEventCount:
 			return
 		case s.isFrozen(entry):
 			s.restartUnbonding(s.FirstUnbonding, entry)
 			continue
+		}
+		if s.pendingSlashes.Len() > 0 {
+			entry = s.settleUnbonding(s.FirstUnbonding, entry.Key.Validator, true)
 		}
 		s.credit(entry.Key.Delegator, entry.Amount)
 		s.events.addStakeMovement("complete_unbonding", AttributeRecipient, entry.Key, entry.Amount)
@@ -74,6 +82,9 @@ func (s *state) isFrozen(entry unbonding) bool {
 
 // restartUnbonding counts the period of an entry from this block.
 func (s *state) restartUnbonding(sequence uint64, entry unbonding) {
+	if s.Rules >= chain.RulesV5 {
+		entry = s.settleUnbonding(sequence, entry.Key.Validator, false)
+	}
 	entry.StartHeight = s.Height
 	// Earlier rules restart all later entries too, so the queue stays ordered without a move.
 	if s.Rules >= chain.RulesV3 {
