@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 // pool holds at most one verified claim and one offenseList per key, so the validator set bounds it.
@@ -16,7 +17,9 @@ type pool struct {
 	claims   map[chain.PublicKey]poolEntry[*chain.Claim]
 	evidence map[chain.Address]poolEntry[offenseList]
 	// forwardSignal asks PoolGossip to send the local entries to the upcoming proposers.
-	forwardSignal chan struct{}
+	forwardSignal platform.Signal
+	// evidenceSignal tells EvidenceFiles that the evidence may have changed.
+	evidenceSignal platform.Signal
 }
 
 type poolEntry[Item any] struct {
@@ -28,7 +31,7 @@ type poolEntry[Item any] struct {
 func newPool() *pool {
 	return &pool{
 		claims: map[chain.PublicKey]poolEntry[*chain.Claim]{}, evidence: map[chain.Address]poolEntry[offenseList]{},
-		forwardSignal: make(chan struct{}, 1),
+		forwardSignal: platform.NewSignal(), evidenceSignal: platform.NewSignal(),
 	}
 }
 
@@ -61,16 +64,9 @@ func (p *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) er
 	defer p.mutex.Unlock()
 	p.claims[claim.Validator] = poolEntry[*chain.Claim]{claim, isLocal}
 	if isLocal {
-		p.signalForward()
+		p.forwardSignal.Send()
 	}
 	return nil
-}
-
-func (p *pool) signalForward() {
-	select {
-	case p.forwardSignal <- struct{}{}:
-	default:
-	}
 }
 
 // dropCommitted removes what state has made stale, and has the remainder forwarded to the new proposers.
@@ -86,7 +82,7 @@ func (p *pool) dropCommitted(state *chain.State) {
 	})
 	p.dropStaleEvidence(state)
 	if len(p.claims)+len(p.evidence) > 0 {
-		p.signalForward()
+		p.forwardSignal.Send()
 	}
 }
 

@@ -3,6 +3,7 @@ package execution
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -56,7 +57,8 @@ func (p *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal
 	// A peer's item may replace a local one, so the node forwards the whole list.
 	p.evidence[offender] = poolEntry[offenseList]{known.item.withEvidence(evidence), isLocal || known.isLocal}
 	if _, isNeeded := known.item.findIndex(evidence.Height()); isLocal && (isNeeded || !known.isLocal) {
-		p.signalForward()
+		p.forwardSignal.Send()
+		p.evidenceSignal.Send()
 	}
 	return nil
 }
@@ -72,12 +74,22 @@ func (p *pool) needsEvidence(evidence *chain.Evidence) bool {
 // dropStaleEvidence requires mutex.
 func (p *pool) dropStaleEvidence(state *chain.State) {
 	for offender, entry := range p.evidence {
+		p.evidenceSignal.Send()
 		if entry.item = entry.item.selectPunishable(state, state.Height+1); len(entry.item) > 0 {
 			p.evidence[offender] = entry
 		} else {
 			delete(p.evidence, offender)
 		}
 	}
+}
+
+// getLocalOffenses returns the lists that this node forwards, by the text of the offender's address.
+func (p *pool) getLocalOffenses() map[string]offenseList {
+	offenses := map[string]offenseList{}
+	for _, list := range listItems(p, p.evidence, true, math.MaxInt) {
+		offenses[chain.GetOffender(list[0]).String()] = list
+	}
+	return offenses
 }
 
 // listLocalEvidence returns up to limit items in random order, so that none is always left out.

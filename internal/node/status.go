@@ -27,7 +27,6 @@ func (n *node) newRPCBackend() rpc.Backend {
 		GetSignerStatus: n.getSignerStatus,
 		GetLockedBlock:  n.getLockedBlock,
 		GetPeers:        n.host.Peers,
-		AddEvidence:     n.executor.SubmitEvidence,
 		Monitor:         n.monitor,
 		Store:           n.store,
 		Mempool:         n.pool,
