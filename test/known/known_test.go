@@ -20,7 +20,8 @@ import (
 const fixedMessage = "the issue no longer shows: replace this test with an ordinary one, and update the manual"
 
 // expectedFailurePattern matches the first line of a script that shows an open issue. "(race)" allows a run in which
-// the issue does not show. The rest of the line is a regular expression for the text after "FAIL: " in the last line of output.
+// the issue does not show. The rest of the line is a regular expression for the text after "FAIL: "
+// in the last line of output.
 var expectedFailurePattern = regexp.MustCompile(`^# Expected failure( \(race\))?: (.+)\n`)
 
 type script struct {
@@ -96,7 +97,8 @@ func TestEveryExpectedFailureIsInTheManual(t *testing.T) {
 	}
 	for _, script := range readScripts(t) {
 		if script.symptom != "" {
-			assert.True(t, strings.Contains(string(manual), "/test/known/"+script.name+")"), "the manual does not link %s", script.name)
+			isLinked := strings.Contains(string(manual), "/test/known/"+script.name+")")
+			assert.True(t, isLinked, "the manual does not link %s", script.name)
 		}
 	}
 }

@@ -157,5 +157,8 @@ func WaitWithTimeout(t *testing.T, description string, timeout time.Duration, co
 		require.Less(t, time.Since(start), timeout, "timeout waiting until %s", description)
 		time.Sleep(pollInterval)
 	}
-	t.Logf("%s after %v", description, time.Since(start).Round(pollInterval))
+	// Otherwise these lines would precede a failed assertion.
+	if testing.Verbose() {
+		t.Logf("%s after %v", description, time.Since(start).Round(pollInterval))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 const (
 	startTimeout = 3 * time.Minute
 	// logTailBytes is how much of each process's log a failed test prints.
-	logTailBytes = 1500
+	logTailBytes = 2000
 )
 
 // BuildBinary builds the haltsafe binary from this tree with the given flags of `go build`, and returns its path.
@@ -51,7 +52,10 @@ func Start(t testing.TB, options localnet.Options) *localnet.Network {
 	return network
 }
 
-// PrintLogs adds the end of each file in directory to the test's output.
+// commitLinesPattern matches consecutive log lines of commits, and captures the last.
+var commitLinesPattern = regexp.MustCompile(`(?m)(^.* INFO committed height=.*\n)+`)
+
+// PrintLogs adds the end of each file in directory to the test's output, with only the last of consecutive commits.
 func PrintLogs(t testing.TB, directory string) {
 	t.Helper()
 	entries, err := os.ReadDir(directory)
@@ -59,6 +63,7 @@ func PrintLogs(t testing.TB, directory string) {
 	for _, entry := range entries {
 		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
 		require.NoError(t, err)
+		content = commitLinesPattern.ReplaceAll(content, []byte("$1"))
 		t.Logf("%s:\n%s", entry.Name(), content[max(len(content)-logTailBytes, 0):])
 	}
 }
