@@ -28,7 +28,8 @@ const (
 	// Beyond maxHoldDowns, routes count up.
 	maxHoldDowns = 16384
 	// An announcement is a list of targets, each followed by its distance (1 byte).
-	announcedRouteBytes = 9
+	announcedRouteBytes  = 9
+	maxAnnouncementBytes = maxPeerRoutes * announcedRouteBytes
 	// reversePathLifetime is how long the path of a flood leads back to its origin.
 	reversePathLifetime = 6 * time.Second
 )
@@ -61,9 +62,9 @@ type route struct {
 type table struct {
 	mesh   *mesh.Mesh
 	routes map[target]*route
-	// targets lists the keys of routes by their validator's prefix.
-	targets    map[uint32][]target
-	ownTargets []target
+	// announcedTargets lists the announced routes by their validator's prefix. No peer can make a list long.
+	announcedTargets map[uint32][]target
+	ownTargets       []target
 	// members has the prefixes of the current and next validators, whose sets have memberHashes.
 	members      map[uint32]bool
 	memberHashes [2]chain.Hash
@@ -82,7 +83,7 @@ type holdDown struct {
 }
 
 func newTable(m *mesh.Mesh) *table {
-	t := &table{mesh: m, routes: map[target]*route{}, targets: map[uint32][]target{}}
+	t := &table{mesh: m, routes: map[target]*route{}, announcedTargets: map[uint32][]target{}}
 	t.announcementTimer = m.NewTimer(t.announceChanges)
 	return t
 }
@@ -92,7 +93,7 @@ func (t *table) changeRoute(to target) *route {
 	changed := t.routes[to]
 	if changed == nil {
 		changed = &route{announced: maxDistance}
-		t.routes[to], t.targets[to.getPrefix()] = changed, append(t.targets[to.getPrefix()], to)
+		t.routes[to] = changed
 	}
 	if !changed.isChanged {
 		changed.isChanged, t.changed = true, append(t.changed, to)
@@ -150,14 +151,15 @@ func (t *table) removePeer(peer *mesh.Peer) {
 }
 
 func (t *table) sendAnnouncement(to *mesh.Peer, maxDelay time.Duration, announcement []byte) {
-	for part := range slices.Chunk(announcement, maxPeerRoutes*announcedRouteBytes) {
+	for part := range slices.Chunk(announcement, maxAnnouncementBytes) {
 		t.mesh.Send(to, mesh.ProtocolRouting, maxDelay, []byte{kindRoutes}, part)
 	}
 }
 
 func (t *table) handleAnnouncement(from *mesh.Peer, announcement []byte) error {
-	if len(announcement)%announcedRouteBytes != 0 {
-		return fmt.Errorf("routes have %d bytes, expected a multiple of %d", len(announcement), announcedRouteBytes)
+	if len(announcement)%announcedRouteBytes != 0 || len(announcement) > maxAnnouncementBytes {
+		return fmt.Errorf("routes have %d bytes, expected a multiple of %d up to %d", len(announcement), announcedRouteBytes,
+			maxAnnouncementBytes)
 	}
 	virtual.Charge(virtual.TableLookup, 4*len(announcement)/announcedRouteBytes)
 	for encoded := range slices.Chunk(announcement, announcedRouteBytes) {
@@ -242,11 +244,11 @@ func (t *table) announceChanges() {
 			if changed.announced == maxDistance {
 				maxDelay = time.Duration(len(t.mesh.GetPeers())) * t.mesh.Self.ScaleBackgroundPeriod(announcementGap)
 			}
-			changed.announced = distance
+			t.setAnnounced(to, distance)
 			announcement = append(binary.BigEndian.AppendUint64(announcement, uint64(to)), distance)
 		}
 		if isObsolete {
-			t.deleteRoute(to)
+			delete(t.routes, to)
 		}
 	}
 	if t.changed = nil; len(t.holdDowns) > 0 {
@@ -257,24 +259,22 @@ func (t *table) announceChanges() {
 	}
 }
 
-func (t *table) deleteRoute(to target) {
-	prefix := to.getPrefix()
-	delete(t.routes, to)
-	t.targets[prefix] = slices.DeleteFunc(t.targets[prefix], func(other target) bool { return other == to })
-	if len(t.targets[prefix]) == 0 {
-		delete(t.targets, prefix)
+func (t *table) setAnnounced(to target, distance byte) {
+	changed, prefix := t.routes[to], to.getPrefix()
+	switch listed := t.announcedTargets[prefix]; {
+	case changed.announced == maxDistance:
+		t.announcedTargets[prefix] = append(listed, to)
+	case distance < maxDistance:
+	case len(listed) == 1:
+		delete(t.announcedTargets, prefix)
+	default:
+		t.announcedTargets[prefix] = slices.DeleteFunc(listed, func(other target) bool { return other == to })
 	}
+	changed.announced = distance
 }
 
-// listAnnounced returns the known nodes of the validator with prefix.
-func (t *table) listAnnounced(prefix uint32) (announced []target) {
-	for _, to := range t.targets[prefix] {
-		if t.routes[to].announced < maxDistance {
-			announced = append(announced, to)
-		}
-	}
-	return announced
-}
+// listAnnounced returns the known nodes of the validator with prefix. The result is valid until the next announcement.
+func (t *table) listAnnounced(prefix uint32) []target { return t.announcedTargets[prefix] }
 
 func (t *table) setReversePeer(to target, peer *mesh.Peer) {
 	if known := t.routes[to]; known != nil {
