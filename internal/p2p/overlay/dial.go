@@ -31,6 +31,8 @@ const (
 	// The interval between dials of seeds grows with the address book, so a seed's load is independent of the network.
 	minSeedInterval      = 10 * time.Second
 	seedIntervalPerEntry = time.Second
+	// urgentSeedInterval replaces it with under minPeerCount peers, since the whole address book may be stale.
+	urgentSeedInterval = 3 * time.Second
 )
 
 // drawKind is a distribution over the address book.
@@ -166,12 +168,19 @@ func (s *Selector) fillRegularSlot(now time.Duration, index int, actions *Action
 	}
 }
 
+func (s *Selector) computeSeedInterval() time.Duration {
+	// The ID spreads the dials of nodes that have started together.
+	spread := func(mean time.Duration) time.Duration { return mean * time.Duration(128+int(s.self[0])) / 256 }
+	if len(s.peers) < minPeerCount {
+		return spread(urgentSeedInterval)
+	}
+	return max(minSeedInterval, spread(time.Duration(len(s.book.entries))*seedIntervalPerEntry))
+}
+
 func (s *Selector) fillSpareSlot(now time.Duration, spare *slot, actions *Actions) {
 	spare.targetIndex = s.random.IntN(regularSlotCount)
-	// The ID spreads the dials of nodes that have started together.
-	seedInterval := time.Duration(len(s.book.entries)) * seedIntervalPerEntry * time.Duration(128+int(s.self[0])) / 256
 	switch {
-	case now >= s.seedDialedAt+max(minSeedInterval, seedInterval):
+	case now >= s.seedDialedAt+s.computeSeedInterval():
 		// A seed that has lost its address book knows nobody, and a seed may know nodes that no peer knows.
 		s.seedDialedAt, spare.targetIndex = now, regularSlotCount-1
 		spare.entry = s.drawEntry(now, spare.targetIndex, func(known *entry) bool { return known.configuredHostPort != "" })

@@ -230,3 +230,17 @@ func TestKeepValidatorsInFloodedAddressBook(t *testing.T) {
 		require.False(n, node.IsNews(sentry.ID, 1, true))
 	})
 }
+
+func TestDialSeedSoonWithStaleAddressBook(t *testing.T) {
+	runSeeds(t, listEqualPowers(4), func(n *testNetwork) {
+		for range 250 {
+			departed := n.addNode()
+			departed.isStopped = true
+			for _, node := range n.nodes[1:4] {
+				n.addRecords(node, departed.self[:])
+			}
+		}
+		n.runFor(9 * time.Second)
+		n.requireMesh(n.nodes[:4], 1)
+	})
+}
