@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -78,7 +79,11 @@ func (m *Mesh) GetPeers() []*Peer { return m.peers }
 // FindPeer returns nil unless id is connected.
 func (m *Mesh) FindPeer(id NodeID) *Peer { return m.peersByID[id] }
 
-// Disconnect makes peer unusable at once, and has it refused for a while. RemovePeer follows in a later event.
+// ErrUnresponsive marks a reason for Disconnect that proves no fault, since a slow link has the same effect.
+var ErrUnresponsive = errors.New("peer is unresponsive")
+
+// Disconnect makes peer unusable at once, and has it refused for a while unless reason is ErrUnresponsive. RemovePeer
+// follows in a later event.
 func (m *Mesh) Disconnect(peer *Peer, reason error) {
 	if !peer.isClosed {
 		peer.isClosed = true

@@ -44,7 +44,7 @@ func (m *Mesh) queueMessage(to *Peer, box *outbox, protocol ProtocolID, maxDelay
 		to.flushAt = m.now
 	}
 	if to.unacknowledgedBytes > MaxUnacknowledgedBytes {
-		m.Disconnect(to, fmt.Errorf("%d bytes are unacknowledged, limit is %d", to.unacknowledgedBytes,
+		m.Disconnect(to, fmt.Errorf("%w: %d bytes are unacknowledged, limit is %d", ErrUnresponsive, to.unacknowledgedBytes,
 			MaxUnacknowledgedBytes))
 	}
 }

@@ -215,10 +215,21 @@ func (h *Host) Disconnect(id ID, reason error) {
 	}
 }
 
+// CloseConnection is Disconnect for a peer that may be honest, and may connect again at once.
+func (h *Host) CloseConnection(id ID, reason error) {
+	if conn := h.getConnection(id); conn != nil {
+		h.closeWithWarning(conn, reason)
+	}
+}
+
 func (h *Host) refuseInvalidPeer(conn *connection, reason error) {
 	h.mutex.Lock()
 	h.bans.Add(conn.ID, time.Now())
 	h.mutex.Unlock()
+	h.closeWithWarning(conn, reason)
+}
+
+func (h *Host) closeWithWarning(conn *connection, reason error) {
 	h.warnings.Do(func() {
 		h.logger.Warn("disconnecting peer", "peer", conn.ID, "address", conn.Address, "reason", reason)
 	})

@@ -3,6 +3,8 @@ package tree
 import (
 	"fmt"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
 const (
@@ -70,8 +72,8 @@ func (t *Trees) disconnectWithholders() {
 			if other.isClaimOpen &&
 				now-max(other.claimedAt, other.peer.deliveredAt, t.progressedAt) > withholdingTimeout {
 				t.progressedAt = now
-				t.mesh.Disconnect(other.peer.Peer, fmt.Errorf("lane %v: no batch after %d within %v, although announced",
-					followed.Lane, other.receivedTip, withholdingTimeout))
+				t.mesh.Disconnect(other.peer.Peer, fmt.Errorf("%w: lane %v: no batch after %d within %v, although announced",
+					mesh.ErrUnresponsive, followed.Lane, other.receivedTip, withholdingTimeout))
 			}
 		}
 	}

@@ -4,6 +4,7 @@ package meshhost
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -70,7 +71,9 @@ func New(host *p2p.Host, chainID string, validators *chain.ValidatorSet) *Loop {
 	})
 	loop.sampleHost()
 	host.OnPeerChange(func(peer p2p.Peer, isConnected bool) {
-		loop.Post(func() { loop.handlePeerChange(peer, isConnected) })
+		if isConnected || !loop.events.discardEarlyCalls(peer.ID) {
+			loop.events.push(func() { loop.handlePeerChange(peer, isConnected) }, peer.ID, 0)
+		}
 	})
 	host.RegisterPerConnection(packetChannel, p2p.Limits{
 		Name: "mesh", Priority: p2p.PriorityNormal, MaxMessageBytes: maxBacklogBytes, MaxQueueBytes: maxBacklogBytes,
@@ -197,7 +200,13 @@ func (d driver) SendPacket(to mesh.NodeID, packet []byte, isUrgent bool) {
 	d.host.SendOrClose(d.connections[to], channel, packet)
 }
 
-func (d driver) ClosePeer(id mesh.NodeID, reason error) { d.host.Disconnect(p2p.ID(id), reason) }
+func (d driver) ClosePeer(id mesh.NodeID, reason error) {
+	if errors.Is(reason, mesh.ErrUnresponsive) {
+		d.host.CloseConnection(p2p.ID(id), reason)
+	} else {
+		d.host.Disconnect(p2p.ID(id), reason)
+	}
+}
 
 func (d driver) StartJob(work, finish func()) {
 	d.jobs.push(func() {

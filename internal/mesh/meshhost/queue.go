@@ -2,6 +2,7 @@ package meshhost
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,12 +12,20 @@ import (
 // queue passes calls from any goroutine to one consumer, in order.
 type queue struct {
 	mutex sync.Mutex
-	calls []func()
+	calls []queuedCall
 	// backlogBytes is the size of calls, by sender.
 	backlogBytes map[p2p.ID]int
 	pushed       chan struct{}
 	// spareCalls belongs to the consumer.
-	spareCalls []func()
+	spareCalls []queuedCall
+	// hasConsumer is set by the first runCalls.
+	hasConsumer bool
+}
+
+type queuedCall struct {
+	run func()
+	// sender is zero unless the call is a packet or the connection of a peer.
+	sender p2p.ID
 }
 
 func newQueue() queue { return queue{backlogBytes: map[p2p.ID]int{}, pushed: make(chan struct{}, 1)} }
@@ -25,13 +34,25 @@ func newQueue() queue { return queue{backlogBytes: map[p2p.ID]int{}, pushed: mak
 func (q *queue) push(call func(), sender p2p.ID, size int) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.calls = append(q.calls, call)
+	q.calls = append(q.calls, queuedCall{call, sender})
 	q.backlogBytes[sender] += size
 	select {
 	case q.pushed <- struct{}{}:
 	default:
 	}
 	return q.backlogBytes[sender]
+}
+
+// discardEarlyCalls removes all calls of sender and returns true, unless the consumer has started. Until then, which
+// can take days before genesis_time, only the connected peers therefore take memory.
+func (q *queue) discardEarlyCalls(sender p2p.ID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.hasConsumer {
+		q.calls = slices.DeleteFunc(q.calls, func(call queuedCall) bool { return call.sender == sender })
+		delete(q.backlogBytes, sender)
+	}
+	return !q.hasConsumer
 }
 
 // waitForCalls returns true after a push or a timeout, and false once ctx has ended.
@@ -49,11 +70,11 @@ func (q *queue) waitForCalls(ctx context.Context, timeout <-chan time.Time) bool
 func (q *queue) runCalls() int {
 	q.mutex.Lock()
 	calls := q.calls
-	q.calls = q.spareCalls
+	q.calls, q.hasConsumer = q.spareCalls, true
 	clear(q.backlogBytes)
 	q.mutex.Unlock()
 	for _, call := range calls {
-		call()
+		call.run()
 	}
 	clear(calls)
 	q.spareCalls = calls[:0]
