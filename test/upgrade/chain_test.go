@@ -251,10 +251,10 @@ func (n *network) startChain() {
 	n.waitUntilAllKeysSign()
 }
 
-// Each upgrade from 0.2.0 on uses a halt height, with a rotation pending. The chain may skip 0.3.0.
+// Each upgrade from 0.2.0 on uses a halt height, with a rotation pending. The chain may skip the later releases.
 func TestNewNodeSyncsAcrossEveryRulesVersion(t *testing.T) {
 	t.Parallel()
-	for _, lastRelease := range []string{secondRelease, thirdRelease} {
+	for _, lastRelease := range []string{secondRelease, thirdRelease, fourthRelease} {
 		t.Run(lastRelease, func(t *testing.T) { testNewNodeSyncsAcrossEveryRulesVersion(t, lastRelease) })
 	}
 }
@@ -272,10 +272,13 @@ func testNewNodeSyncsAcrossEveryRulesVersion(t *testing.T, lastRelease string) {
 	n.startRotation()
 	n.Run("haltsafe tx withdraw-rewards $VALIDATOR1 --key-file customer.json --node $RPC")
 	haltHeight, haltHash, expectedFunds := n.stopAtHaltHeight(205)
-	if n.release = lastRelease; lastRelease == thirdRelease {
-		installRelease(t, n.Shell, thirdRelease)
-		n.startChain()
-		haltHeight, haltHash, _ = n.stopAtHaltHeight(30)
+	n.release = lastRelease
+	for _, release := range []string{thirdRelease, fourthRelease} {
+		if releasedRules[release] <= releasedRules[lastRelease] {
+			installRelease(t, n.Shell, release)
+			n.startChain()
+			haltHeight, haltHash, _ = n.stopAtHaltHeight(30)
+		}
 	}
 
 	installUpgrade(t, n.Shell)

@@ -3,7 +3,9 @@
 package upgrade
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,9 +22,25 @@ func (n *network) waitForLiveness(index int, flag string) {
 	})
 }
 
+// waitUntilSaved waits for a node of 0.3.0 to write transaction. That release accepts a transaction in memory, and
+// in a halt saves it within 250 ms. Later releases accept only what is on disk.
+func (n *network) waitUntilSaved(index int, transaction []byte) {
+	shell.WaitUntil(n.t, fmt.Sprintf("node %d saves a transaction", index), func() bool {
+		content, _ := os.ReadFile(n.Join(fmt.Sprint("node", index), "data", "mempool"))
+		return bytes.Contains(content, transaction)
+	})
+}
+
 func TestPendingTransactionsCommitAfterAnUpgradeAtHaltHeight(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{thirdRelease, fourthRelease, fourthReleaseMesh} {
+		t.Run(release, func(t *testing.T) { testPendingTransactionsCommitAfterAnUpgrade(t, release) })
+	}
+}
+
+func testPendingTransactionsCommitAfterAnUpgrade(t *testing.T, release string) {
 	const transferCount, amount = 5, 7
-	n := newNetwork(t, thirdRelease)
+	n := newNetwork(t, release)
 	n.startValidators()
 	n.startNode(archiveIndex)
 	n.waitUntilQueriesAnswer()
@@ -51,6 +69,9 @@ func TestPendingTransactionsCommitAfterAnUpgradeAtHaltHeight(t *testing.T) {
 				result, err := n.getClient(index).BroadcastTxSync(t.Context(), signed)
 				return err == nil && result.Code == 0
 			})
+			if release == thirdRelease && nonce == transferCount-1 {
+				n.waitUntilSaved(index, signed)
+			}
 		}
 	}
 	for index := range validatorCount {

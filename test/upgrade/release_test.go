@@ -18,15 +18,19 @@ import (
 // The commits of releases 0.1.0 to 0.4.0.
 const firstRelease, secondRelease, thirdRelease, fourthRelease = "229d78f", "2c8fdea", "a30c9c97", "7df23c41"
 
+// fourthReleaseMesh names the build of 0.4.0 with the tag "mesh".
+const fourthReleaseMesh = fourthRelease + "-mesh"
+
 // binaryDirectory holds haltsafe and recorder of this tree, and a directory with those of each release.
 var binaryDirectory string
 
 const buildScript = `cd ../..
 for release; do
 	mkdir -p "$0/$release/source"
-	git archive "$release" | tar -x -C "$0/$release/source"
+	IFS=- read -r commit tags <<<"$release"
+	git archive "$commit" | tar -x -C "$0/$release/source"
 	cp -r test/upgrade/recorder "$0/$release/source"
-	go build -C "$0/$release/source" -trimpath -o "$0/$release" ./cmd/haltsafe ./recorder
+	go build -C "$0/$release/source" -trimpath -tags "$tags" -o "$0/$release" ./cmd/haltsafe ./recorder
 done
 go build -o "$0" ./cmd/haltsafe ./test/upgrade/recorder`
 
@@ -37,7 +41,8 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	if output, err := exec.Command("bash", "-euo", "pipefail", "-c", buildScript,
-		binaryDirectory, firstRelease, secondRelease, thirdRelease, fourthRelease).CombinedOutput(); err != nil {
+		binaryDirectory, firstRelease, secondRelease, thirdRelease, fourthRelease, fourthReleaseMesh,
+	).CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build the releases and this tree: %v: %s", err, output))
 	}
 	m.Run()
