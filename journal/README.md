@@ -9,8 +9,8 @@ its time, and is not kept current. The [manual](../README.md#documentation) desc
 | [limits](limits) | Limit that no design can remove, with the argument | *current* |
 | [bugs](bugs) | Bug, with its cause, fix and test | *fixed*, *open*, or *code replaced*: the mechanism that had the bug is deleted |
 
-Entries often name a release by its commit: `229d78f` is 0.1.0, `2c8fdea` is 0.2.0, and `a30c9c97` is 0.3.0. Relays, chunks, forwarding and backups of
-transactions belong to the data path that [0.4.0 deleted](decisions/mesh-switch.md). *Stock* means unmodified CometBFT. Give a new entry a row below.
+Entries often name a release by its commit: `229d78f` is 0.1.0, `2c8fdea` is 0.2.0, `a30c9c97` is 0.3.0, and `7df23c41` is 0.4.0. Entries from the switch to the mesh until [rules version 5](decisions/release-0.5.0.md) say 0.4.0 and rules version 4 for work that is in 0.5.0. Relays, chunks, forwarding and backups of
+transactions belong to the data path that [0.5.0 deleted](decisions/mesh-switch.md). *Stock* means unmodified CometBFT. Give a new entry a row below.
 
 ## Read these first
 
