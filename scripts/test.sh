@@ -17,7 +17,8 @@ go test -timeout 30m -p "$((2 + core_count / 6))" ./client/... ./internal/...
 compute_packages='mutation|spec|install|virtual'
 go list ./test/... | sed -En "/\/($compute_packages)$/p" | xargs -r go test -timeout 30m
 # These start networks of real processes, so few run at once.
-go list ./test/... | grep -vE "/(scenario|$compute_packages)$" |
+go list ./test/... | grep -vE "/(scenario|promises|$compute_packages)$" |
   xargs go test -timeout 30m -p "$((1 + core_count / 12))" -parallel "$((1 + core_count * 3 / 4))"
-# The scenarios have windows of wall time, so they get the machine to themselves.
+# These check the product's deadlines in wall time, so each gets the machine to itself.
+go test -timeout 30m -parallel "$((1 + core_count * 3 / 4))" ./test/promises
 go test -timeout 90m -parallel "$((1 + core_count / 4))" ./test/scenario

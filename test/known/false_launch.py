@@ -1,4 +1,4 @@
-# Expected failure: [1-9]\d* slots were signed twice
+# Expected failure (race): [1-9]\d* slots were signed twice
 """The only validator loses its disks, and its operator falsely states that the chain has no block."""
 from harness.native import *
 

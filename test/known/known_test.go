@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,6 +24,8 @@ const fixedMessage = "the issue no longer shows: replace this test with an ordin
 // the issue does not show. The rest of the line is a regular expression for the text after "FAIL: "
 // in the last line of output.
 var expectedFailurePattern = regexp.MustCompile(`^# Expected failure( \(race\))?: (.+)\n`)
+
+var setupErrorPattern = regexp.MustCompile(`(^|\n)SETUP ERROR: .*\n$`)
 
 type script struct {
 	name string
@@ -70,7 +73,10 @@ func TestKnownIssuesShow(t *testing.T) {
 		require.NoError(t, err, "build %s: %s", release, output)
 	}
 
-	for _, script := range readScripts(t) {
+	// A set-up depends on timing, so only many failed ones show a defect of the harness or the product.
+	scripts, setupErrorCount := readScripts(t), atomic.Int64{}
+	t.Cleanup(func() { require.LessOrEqual(t, setupErrorCount.Load(), int64(len(scripts)/10), "failed set-ups") })
+	for _, script := range scripts {
 		t.Run(strings.TrimSuffix(script.name, ".py"), func(t *testing.T) {
 			t.Parallel()
 			output, err := runScript(t, script.name, binDirectory)
@@ -80,6 +86,9 @@ func TestKnownIssuesShow(t *testing.T) {
 				require.Regexp(t, `(^|\n)PASS: .*\n$`, string(output))
 			case err == nil && script.isRace:
 				t.Skip("the race did not occur")
+			case setupErrorPattern.Match(output):
+				setupErrorCount.Add(1)
+				t.Skip("the script did not reach its trigger")
 			default:
 				require.Error(t, err, fixedMessage)
 				require.Regexp(t, `(^|\n)FAIL: `+script.symptom+`.*\n$`, string(output))

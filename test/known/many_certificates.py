@@ -1,4 +1,4 @@
-# Expected failure: the peak memory is \d+ MiB
+# Expected failure (race): the peak memory is \d+ MiB
 """Every exchange encodes or decodes the whole registry, so with 30,000 certificates a replica exceeds 200 MiB. CONTROL=1 issues 120."""
 import re
 

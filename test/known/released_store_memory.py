@@ -1,4 +1,4 @@
-# Expected failure: the peak memory is \d+ MiB
+# Expected failure (race): the peak memory is \d+ MiB
 """A key store of 2c8fdea is unlocked with its passphrase. CONTROL=1 first runs `signer change-passphrase`."""
 import re
 

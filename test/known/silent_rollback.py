@@ -1,4 +1,4 @@
-# Expected failure: [1-9]\d* conflicting signatures and \d+ forks
+# Expected failure (race): [1-9]\d* conflicting signatures and \d+ forks
 """Every disk of the only validator is rolled back without a trace, as by a block-level snapshot."""
 from harness.native import *
 

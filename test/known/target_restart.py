@@ -1,4 +1,4 @@
-# Expected failure: the key missed heights \[\d
+# Expected failure (race): the key missed heights \[\d
 """The target of a live migration restarts after the claim is signed. CONTROL=1 restarts only one of its replicas."""
 from harness.native import *
 

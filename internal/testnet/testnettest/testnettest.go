@@ -4,10 +4,8 @@ package testnettest
 import (
 	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"testing"
 	"time"
 
@@ -21,16 +19,6 @@ const (
 	// logTailBytes is how much of each process's log a failed test prints.
 	logTailBytes = 2000
 )
-
-// BuildBinary builds the haltsafe binary from this tree with the given flags of `go build`, and returns its path.
-func BuildBinary(t testing.TB, flags ...string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "haltsafe")
-	arguments := slices.Concat([]string{"build", "-o", path}, flags, []string{"github.com/haltsafe/haltsafe/cmd/haltsafe"})
-	output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
-	require.NoError(t, err, "go build: %s", output)
-	return path
-}
 
 // Start starts a localnet and returns when every key signs and every node answers. It stops when the test ends.
 func Start(t testing.TB, options localnet.Options) *localnet.Network {
