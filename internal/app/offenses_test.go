@@ -37,7 +37,9 @@ func requireOffenseInvariants(t require.TestingT, checked *state) {
 		offender, _ := checked.validators.Get(address)
 		require.True(t, offender.Tombstoned)
 		_, isPending := checked.pendingSlashes.Get(slashKey{address, notPunished})
-		require.Equal(t, record.Slashed != record.Reported, isPending)
+		list, hasList := checked.offenseLists.Get(address)
+		// The slash for a height within the range leaves the ranges equal.
+		require.True(t, isPending == (record.Slashed != record.Reported || list.HasChanged) || isPending && hasList)
 	}
 }
 
@@ -60,6 +62,7 @@ func (u *stakeUnit) isLiableAt(height int64) bool {
 type stakeModel struct {
 	units          []*stakeUnit
 	offenseHeights []int64
+	maxListedCount int
 }
 
 func (m *stakeModel) addUnits(owner, count int, startHeight int64) uint64 {
@@ -78,12 +81,15 @@ func (m *stakeModel) removeNewestUnits(owner, count int, exitHeight int64) (amou
 	return amount
 }
 
-// addOffense slashes each unit that voted at any height from the earliest offense to the latest.
+// addOffense slashes each unit that voted at an offense or, beyond maxListedCount, between the earliest and the latest.
 func (m *stakeModel) addOffense(height int64, slashedAmount uint64) {
-	m.offenseHeights = append(m.offenseHeights, height)
+	if !slices.Contains(m.offenseHeights, height) {
+		m.offenseHeights = append(m.offenseHeights, height)
+	}
 	for _, unit := range m.units {
 		for covered := slices.Min(m.offenseHeights); covered <= slices.Max(m.offenseHeights); covered++ {
-			if unit.isLiableAt(covered) {
+			if unit.isLiableAt(covered) &&
+				(len(m.offenseHeights) > m.maxListedCount || slices.Contains(m.offenseHeights, covered)) {
 				unit.amount = slashedAmount
 			}
 		}
@@ -145,11 +151,19 @@ func (m *stakeModel) signRandomTransactions(network *testChain, random *rand.Ran
 }
 
 func TestSlashesMatchAModelOfEveryUnitOfStake(t *testing.T) {
+	t.Run("rules version 4", func(t *testing.T) { testSlashesMatchAModel(t, chain.RulesV4, 0) })
+	t.Run("rules version 5", func(t *testing.T) { testSlashesMatchAModel(t, chain.RulesV5, chain.MaxListedOffenses) })
+}
+
+func testSlashesMatchAModel(t *testing.T, rules chain.RulesVersion, maxListedCount int) {
 	t.Parallel()
 	for seed := range uint64(100) {
-		random, genesis, model := rand.New(rand.NewPCG(seed, 4)), newTestGenesis(), &stakeModel{}
+		random, genesis := rand.New(rand.NewPCG(seed, 4)), newTestGenesis()
+		model := &stakeModel{maxListedCount: maxListedCount}
 		genesis.Params.UnbondingBlocks, genesis.Params.SlashBasisPoints = 8, []uint64{500, 10_000}[seed%2]
 		network, firstEvidenceHeight := startChain(t, vfs.NewMem(), genesis), 2+random.Int64N(18)
+		network.SetRulesVersion(rules)
+		network.state.Rules = rules
 		model.addUnits(0, 10, 1)
 		for network.height < firstEvidenceHeight+10 {
 			for network.height >= firstEvidenceHeight && random.IntN(2) == 0 {
@@ -171,6 +185,31 @@ func TestSlashesMatchAModelOfEveryUnitOfStake(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestStakeBetweenOffensesPaysOnlyAfterTooManyOfThem(t *testing.T) {
+	genesis := newTestGenesis()
+	genesis.Params.UnbondingBlocks = 100
+	network := startChain(t, vfs.NewMem(), genesis)
+	network.finalizeBlocks(20)
+	// These vote at heights 23 and 25.
+	for _, amount := range []uint64{2000, 4000} {
+		require.Zero(t, network.execute(3, transaction.KindDelegate, 0, amount))
+		require.Zero(t, network.execute(3, transaction.KindUndelegate, 0, amount))
+	}
+	network.finalizeBlocks(4)
+	requireBurned := func(expected uint64, offenseHeights ...int64) {
+		for _, height := range offenseHeights {
+			network.addEvidence(0, height)
+			network.finalizeBlock()
+		}
+		require.Equal(t, expected, network.state.Burned, "after offenses at %v", offenseHeights)
+		requireInvariants(t, network.state)
+	}
+	requireBurned(50, 1, 27, 24)
+	requireBurned(50+100, 23)
+	requireBurned(50+100, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)
+	requireBurned(50+100+200, 14)
 }
 
 // Each step slashes one record, as a block does at maxSlashedRecords.

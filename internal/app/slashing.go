@@ -185,8 +185,8 @@ func (s *state) settleUnbonding(sequence uint64, address Address, isFinal bool) 
 			s.slashUnbonding(s.getSlashScope(key, slash), sequence)
 		}
 	}
-	if record, _ := s.offenses.Get(address); isFinal && record.Pending != record.Reported {
-		s.slashUnbonding(slashScope{record.Reported, record.Pending.EarliestHeight}, sequence)
+	if record, found := s.offenses.Get(address); isFinal && found {
+		s.slashUnbonding(s.newSlashScope(address, record.Reported, record.Pending.EarliestHeight), sequence)
 	}
 	if s.Burned > initialBurned {
 		s.addSlashEvent(address, s.Burned-initialBurned)

@@ -32,7 +32,9 @@ type state struct {
 	pendingSlashes table.Typed[slashKey, pendingSlash]
 	// offenses holds the validators that were first slashed under later rules.
 	offenses table.Typed[Address, offenseRecord]
-	deposits depositQueues
+	// offenseLists holds those of them that were first slashed under rules version 5 or later.
+	offenseLists table.Typed[Address, offenseList]
+	deposits     depositQueues
 	// blockSizeVotes holds the max_block_bytes for which each validator has voted.
 	blockSizeVotes table.Typed[Address, int64]
 
@@ -61,6 +63,7 @@ func newState(header stateHeader) *state {
 		offenseHeights:  table.NewTyped[Address, int64](),
 		pendingSlashes:  table.NewTyped[slashKey, pendingSlash](),
 		offenses:        table.NewTyped[Address, offenseRecord](),
+		offenseLists:    table.NewTyped[Address, offenseList](),
 		deposits:        newDepositQueues(),
 		blockSizeVotes:  table.NewTyped[Address, int64](),
 	}
@@ -77,6 +80,9 @@ func (s *state) listTables() []*table.Table {
 	}
 	if s.Rules >= chain.RulesV4 {
 		tables = append(tables, s.offenses.Table, s.deposits.entries.Table, s.deposits.ranges.Table, s.blockSizeVotes.Table)
+	}
+	if s.Rules >= chain.RulesV5 {
+		tables = append(tables, s.offenseLists.Table)
 	}
 	return append(tables, s.accounts)
 }

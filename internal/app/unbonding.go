@@ -44,7 +44,7 @@ func (s *state) completeUnbondings(slashEventCount int) {
 			s.restartUnbonding(s.FirstUnbonding, entry)
 			continue
 		}
-		if s.pendingSlashes.Len() > 0 {
+		if s.Rules >= chain.RulesV5 && s.pendingSlashes.Len() > 0 {
 			entry = s.settleUnbonding(s.FirstUnbonding, entry.Key.Validator, true)
 		}
 		s.credit(entry.Key.Delegator, entry.Amount)

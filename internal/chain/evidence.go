@@ -72,9 +72,8 @@ func (s *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error
 			s.Params.MaxEvidenceAgeBlocks)
 	case !found:
 		return subject, fmt.Errorf("evidence names %v, which was not a validator at height %d", address, height)
-	case subject.OffenseHeight <= height && height <= subject.PunishedHeight:
-		return subject, fmt.Errorf("%w: %v was punished for offences from height %d to %d", ErrStaleEvidence, address,
-			subject.OffenseHeight, subject.PunishedHeight)
+	case subject.isPunished(height):
+		return subject, fmt.Errorf("%w: %v was punished for height %d", ErrStaleEvidence, address, height)
 	}
 	return subject, nil
 }

@@ -21,6 +21,26 @@ type EvidenceSubject struct {
 	PunishedHeight int64
 	// OffenseHeight is the lowest such height. An earlier offence may have had stake that has left since.
 	OffenseHeight int64
+	// ListedHeights is immutable, and has the height of each committed offence. It is empty beyond MaxListedOffenses, or
+	// if the first precedes RulesV5. All heights from OffenseHeight to PunishedHeight then count as punished.
+	ListedHeights []int64
+}
+
+// MaxListedOffenses is the number of a key's offences that are punished one by one. A validator can sign any number
+// for free, so further ones must not need evidence: decoys could otherwise hide a real one.
+const MaxListedOffenses = 16
+
+func (s EvidenceSubject) isPunished(height int64) bool {
+	return s.OffenseHeight <= height && height <= s.PunishedHeight &&
+		(len(s.ListedHeights) == 0 || slices.Contains(s.ListedHeights, height))
+}
+
+// listOffense returns ListedHeights after an offence at height.
+func (s EvidenceSubject) listOffense(height int64) []int64 {
+	if len(s.ListedHeights) == MaxListedOffenses || len(s.ListedHeights) == 0 && s.PunishedHeight != 0 {
+		return nil
+	}
+	return append(slices.Clone(s.ListedHeights), height)
 }
 
 func compareSubjectAddress(subject EvidenceSubject, address Address) int {
@@ -73,6 +93,10 @@ func (s *State) advanceEvidenceSubjects(evidence []*Evidence) []EvidenceSubject 
 		subject := refreshSubject(GetOffender(item))
 		if updated, found := subjects[subject.Address]; found {
 			subject.OffenseHeight, subject.PunishedHeight = updated.OffenseHeight, updated.PunishedHeight
+			subject.ListedHeights = updated.ListedHeights
+		}
+		if s.Rules >= RulesV5 {
+			subject.ListedHeights = subject.listOffense(item.Height())
 		}
 		if s.Rules >= RulesV3 && (subject.PunishedHeight == 0 || item.Height() < subject.OffenseHeight) {
 			subject.OffenseHeight = item.Height()
@@ -94,7 +118,7 @@ func evidenceSubjectsToProto(subjects []EvidenceSubject) []*chainpb.EvidenceSubj
 		wire = append(wire, &chainpb.EvidenceSubject{
 			PublicKey: subject.PublicKey[:], Power: subject.Power,
 			LastActiveHeight: subject.LastActiveHeight, PunishedHeight: subject.PunishedHeight,
-			OffenseHeight: subject.OffenseHeight,
+			OffenseHeight: subject.OffenseHeight, ListedHeights: subject.ListedHeights,
 		})
 	}
 	return wire
@@ -105,7 +129,7 @@ func evidenceSubjectsFromProto(wire []*chainpb.EvidenceSubject) ([]EvidenceSubje
 	for index, entry := range wire {
 		subject := EvidenceSubject{
 			LastActiveHeight: entry.GetLastActiveHeight(), PunishedHeight: entry.GetPunishedHeight(),
-			OffenseHeight: entry.GetOffenseHeight(),
+			OffenseHeight: entry.GetOffenseHeight(), ListedHeights: entry.GetListedHeights(),
 		}
 		if err := CopyExact("evidence subject key", subject.PublicKey[:], entry.GetPublicKey()); err != nil {
 			return nil, err

@@ -87,3 +87,20 @@ func TestExpiringOffensesDoNotDisplaceAPunishableOne(t *testing.T) {
 	applyOtherBlocks(63)
 	require.Equal(t, []int64{64, 100}, listOffenseHeights(node.CommitBlock(t).Block))
 }
+
+func TestOffensesAreListedUntilTheirRangeCoversThem(t *testing.T) {
+	network := executiontest.NewNetwork(t, 0, 40, 10)
+	node := network.StartNode(t, executiontest.Options{})
+	node.CommitTransferBlocks(t, 40, 0)
+	validators := node.State().Validators
+	submitOffense := func(height int64) error {
+		return node.SubmitEvidence(newEvidence(t, network, validators, 1, height))
+	}
+	require.NoError(t, submitOffense(40))
+	for height := range int64(chain.MaxListedOffenses) {
+		require.NoError(t, submitOffense(1+height))
+		require.Contains(t, listOffenseHeights(node.CommitBlock(t).Block), 1+height)
+		require.ErrorIs(t, submitOffense(1+height), chain.ErrStaleEvidence)
+	}
+	require.ErrorIs(t, submitOffense(30), chain.ErrStaleEvidence)
+}

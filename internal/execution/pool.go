@@ -42,7 +42,6 @@ func (e *Executor) SubmitClaim(claim *chain.Claim) error {
 }
 
 // SubmitEvidence verifies evidence, and offers it to proposers until it is committed or stale.
-// It becomes stale also when an earlier and a later offense of its key have committed.
 func (e *Executor) SubmitEvidence(evidence *chain.Evidence) error {
 	return e.pool.addEvidence(e.State(), evidence, true)
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// maxEarliestOffenses is how many of a key's earliest offenses the pool keeps beside its latest. Once the earliest and
-// the latest commit, they cover all others. The earliest may expire first, however, so an offense is dropped only in
-// favor of an earlier one that stays punishable for this many blocks.
+// maxEarliestOffenses is how many of a key's earliest offenses the pool keeps beside its latest. Once the latest and
+// chain.MaxListedOffenses earlier ones commit, they cover all others. The earliest may expire first, however, so an
+// offense is dropped only in favor of earlier ones that stay punishable for most of this many blocks.
 const maxEarliestOffenses = 64
 
 // offenseList is the immutable evidence against one key, with one item per height, in ascending order.

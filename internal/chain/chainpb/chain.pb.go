@@ -937,6 +937,7 @@ type EvidenceSubject struct {
 	LastActiveHeight int64                  `protobuf:"varint,3,opt,name=last_active_height,json=lastActiveHeight,proto3" json:"last_active_height,omitempty"`
 	PunishedHeight   int64                  `protobuf:"varint,4,opt,name=punished_height,json=punishedHeight,proto3" json:"punished_height,omitempty"`
 	OffenseHeight    int64                  `protobuf:"varint,5,opt,name=offense_height,json=offenseHeight,proto3" json:"offense_height,omitempty"`
+	ListedHeights    []int64                `protobuf:"varint,6,rep,packed,name=listed_heights,json=listedHeights,proto3" json:"listed_heights,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1004,6 +1005,13 @@ func (x *EvidenceSubject) GetOffenseHeight() int64 {
 		return x.OffenseHeight
 	}
 	return 0
+}
+
+func (x *EvidenceSubject) GetListedHeights() []int64 {
+	if x != nil {
+		return x.ListedHeights
+	}
+	return nil
 }
 
 var File_internal_chain_chainpb_chain_proto protoreflect.FileDescriptor
@@ -1088,14 +1096,15 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x06powers\x18\x03 \x03(\v2\x1b.haltsafe.chain.PowerSeriesR\x06powers\"=\n" +
 	"\vPowerSeries\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xc4\x01\n" +
+	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xeb\x01\n" +
 	"\x0fEvidenceSubject\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12,\n" +
 	"\x12last_active_height\x18\x03 \x01(\x03R\x10lastActiveHeight\x12'\n" +
 	"\x0fpunished_height\x18\x04 \x01(\x03R\x0epunishedHeight\x12%\n" +
-	"\x0eoffense_height\x18\x05 \x01(\x03R\roffenseHeightB5Z3github.com/haltsafe/haltsafe/internal/chain/chainpbb\x06proto3"
+	"\x0eoffense_height\x18\x05 \x01(\x03R\roffenseHeight\x12%\n" +
+	"\x0elisted_heights\x18\x06 \x03(\x03R\rlistedHeightsB5Z3github.com/haltsafe/haltsafe/internal/chain/chainpbb\x06proto3"
 
 var (
 	file_internal_chain_chainpb_chain_proto_rawDescOnce sync.Once
