@@ -82,7 +82,7 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	lookaheadContext, cancel := context.WithTimeout(ctx, min(max(blockAge, minLookaheadTimeout), maxLookaheadTimeout))
 	defer cancel()
 	if next, _ := p.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
-		decision.CatchingUp = true
+		decision.CatchingUp, decision.NextHeader = true, &next.block.Header
 		if execution.CheckResultCodes(current.resultCodes, &next.block.Header) {
 			decision.CertifiedCodes = current.resultCodes
 		}

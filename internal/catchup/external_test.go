@@ -70,6 +70,31 @@ func TestFollowApplicationToHaltHeightOnlyWithOverOneThird(t *testing.T) {
 	require.NoError(t, source.ApplyBlock(t.Context(), node.CommitBlock(t, network.NewTransfers(1)...)))
 }
 
+func TestCheckUnfinishedBlockAgainstResultsOfPeers(t *testing.T) {
+	t.Parallel()
+	network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
+	source := network.StartNode(t, executiontest.Options{WrapApplication: (&executiontest.CounterApplication{}).Replace})
+	options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: application.Replace}
+	node := network.StartNode(t, options)
+	require.NoError(t, node.ApplyBlock(t.Context(), source.CommitBlock(t)))
+	application.InterruptBlock(t, node, source.CommitBlock(t, []byte{0}))
+	source.CommitBlock(t)
+
+	node = network.StartNode(t, options)
+	syncer, _ := connectEditingPeers(t, node, source, keepEvents)
+	require.ErrorContains(t, syncer.resolveMismatch(t.Context()), "restart the application")
+	require.EqualValues(t, 1, application.Height)
+	require.NoError(t, node.Close())
+
+	application.Restart()
+	node = network.StartNode(t, options)
+	results, err := node.Store.LoadResults(2)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{abci.CodeTypeOK}, execution.GetResultCodes(results))
+	require.Equal(t, "start1", results.Events[0].Type, "the events are the node's own")
+	require.EqualValues(t, 2, application.Height)
+}
+
 func TestOfferSnapshotToApplicationBelowPrunedBlocks(t *testing.T) {
 	t.Parallel()
 	network := executiontest.NewNetwork(t, 0, 10)

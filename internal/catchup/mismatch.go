@@ -14,8 +14,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// initChainTimeout ends the wait for a quorum of the genesis validators, which InitChain may be about to replace.
-const initChainTimeout = 30 * time.Second
+const (
+	// initChainTimeout ends the wait for a quorum of the genesis validators, which InitChain may be about to replace.
+	initChainTimeout = 30 * time.Second
+	// resultsTimeout is how long a validator waits for a reachable quorum to supply the results of an unfinished block.
+	resultsTimeout = 3 * time.Second
+)
 
 // getApplicationProblem returns an empty string unless the application lacks a state that it once had.
 func (s *Syncer) getApplicationProblem() string {
@@ -47,6 +51,11 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 			err = s.syncEmptyApplication(ctx)
 		case errors.Is(mismatch.Cause, execution.ErrApplicationAhead):
 			err = s.followApplication(ctx, mismatch.ApplicationHeight)
+		case errors.Is(mismatch.Cause, execution.ErrUnfinishedBlock):
+			if !s.hasKey() || !s.config.MayCommit(s.getHeight()+1) {
+				startTime = s.config.Now()
+			}
+			err = s.finishBlock(ctx, s.getHeight()+1, s.config.Now().Sub(startTime) > resultsTimeout)
 		case errors.As(mismatch.Cause, &damage):
 			err = s.replayAfterRepair(ctx, damage.FirstHeight)
 		default:
@@ -137,7 +146,7 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	case s.hasBuiltInApplication():
 		return s.restoreApplication(ctx)
 	}
-	before, entry, err := s.fetchLastEntry(ctx, height)
+	before, entry, err := s.fetchProvenEntry(ctx, height, nil)
 	switch {
 	case err == nil:
 		return s.config.Executor.AdoptBlock(ctx, before, entry)
@@ -149,9 +158,36 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	return nil
 }
 
-// fetchLastEntry returns the block at the height of a halt, and the state before it. No header proves its results
-// yet, so they must lead to the same state at nodes of over a third of the power, of which one is honest.
-func (s *Syncer) fetchLastEntry(ctx context.Context, height int64) (*chain.State, store.Entry, error) {
+// finishBlock stores the proven results of a block that the application may hold uncommitted, so that the executor can
+// check its replay against them. With hasTimedOut, the chain is waiting for this node, so no peer will have them.
+func (s *Syncer) finishBlock(ctx context.Context, height int64, hasTimedOut bool) error {
+	after, err := s.obtainCheckpoint(ctx, hasBlock(height+1), height)
+	if isFatal(err) {
+		return err
+	} else if err != nil {
+		after.State = nil
+	}
+	before, entry, err := s.fetchProvenEntry(ctx, height, after.State)
+	switch {
+	case err == nil:
+		entry.EventStatus = store.EventStatus{IsUnconfirmed: true} // The replay supplies the node's own events.
+		return s.config.Executor.AdoptBlock(ctx, before, entry)
+	case !s.canFetchBlock(ctx, height) && s.peers.needsSnapshot(height):
+		return s.replacePrunedBlocks(ctx, height)
+	}
+	s.setProblem(fmt.Sprintf("no peer proves the results of block %d (%v)", height, err))
+	if hasTimedOut && after.State == nil {
+		return s.config.Executor.RepeatUnfinishedBlock(ctx)
+	}
+	return nil
+}
+
+// fetchProvenEntry returns the block of height with results that lead to the verified state after, and the state before
+// it. At the height of a halt no header proves a state, so after is nil. The results must then lead to the same state
+// at nodes of over a third of the power, of which one is honest.
+func (s *Syncer) fetchProvenEntry(
+	ctx context.Context, height int64, after *chain.State,
+) (*chain.State, store.Entry, error) {
 	checkpoint, err := s.obtainCheckpoint(ctx, hasBlock(height), height-1)
 	if err != nil {
 		return nil, store.Entry{}, err
@@ -177,7 +213,8 @@ func (s *Syncer) fetchLastEntry(ctx context.Context, height int64) (*chain.State
 			continue
 		}
 		hash := hashState(entry.State)
-		if s.reports.addReport(validators[report.peer], height, hash); s.reports.isProven(hash) {
+		s.reports.addReport(validators[report.peer], height, hash)
+		if after == nil && s.reports.isProven(hash) || after != nil && hash == hashState(after) {
 			entry.EventStatus, err = s.confirmEvents(ctx, fetched.block, report)
 			return before, entry, err
 		}

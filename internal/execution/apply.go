@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -19,6 +20,8 @@ type Decision struct {
 	ID      chain.BlockID
 	Encoded []byte
 	Commit  *chain.VoteGroup
+	// NextHeader, if set, is the committed header of the next block. Only an execution that matches it is committed.
+	NextHeader *cmttypes.Header
 	// CertifiedCodes, if set, are result codes that CheckResultCodes matched with the committed next
 	// header. An application that supports it then skips its signature checks.
 	CertifiedCodes []uint32
@@ -96,7 +99,7 @@ func (e *Executor) commitBlock(ctx context.Context, state *chain.State, decision
 	if err := e.collectExtensions(ctx, state, decision); err != nil {
 		return err
 	}
-	response, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
+	response, err := e.finalizeNewBlock(ctx, state, decision)
 	if err != nil {
 		return err
 	}

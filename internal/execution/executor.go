@@ -96,6 +96,8 @@ type Executor struct {
 	failure      error
 	powerRange   powerRange
 	ownExtension ownExtension
+	// repeatedHeight, if not zero, is that of RepeatUnfinishedBlock.
+	repeatedHeight int64
 }
 
 // Open initializes a new chain, or replays the blocks that the application has not made durable. What it cannot

@@ -40,7 +40,7 @@ func (e *Executor) runHandshake(ctx context.Context, mayInitialize bool) error {
 	case err == nil:
 		e.markReady()
 	case errors.Is(err, ErrUninitialized) || errors.Is(err, ErrRestorePending) || errors.Is(err, ErrApplicationAhead) ||
-		errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged):
+		errors.Is(err, ErrUnfinishedBlock) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged):
 		e.mismatch.Store(&Mismatch{ApplicationHeight: info.LastBlockHeight, Cause: err})
 	default:
 		e.failure = fmt.Errorf("handshake with the application: %w", err)
@@ -75,6 +75,9 @@ func (e *Executor) alignApplication(ctx context.Context, height int64, appHash [
 		if err := e.finishInterruptedRestore(height); err != nil {
 			return err
 		}
+	}
+	if err := e.checkUnfinishedBlock(height); err != nil {
+		return err
 	}
 	if height+1 < blockStore.Base() {
 		return fmt.Errorf("blocks below %d: %w", blockStore.Base(), store.ErrPruned)
@@ -238,6 +241,8 @@ func (e *Executor) replayBlock(ctx context.Context, state *chain.State, ownEvent
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	// Cancellation between FinalizeBlock and Commit would leave the application in mid-block.
+	ctx = context.WithoutCancel(ctx)
 	block, id, err := e.config.Store.LoadBlock(state.Height + 1)
 	if err != nil {
 		return nil, err
@@ -247,11 +252,13 @@ func (e *Executor) replayBlock(ctx context.Context, state *chain.State, ownEvent
 		return nil, err
 	}
 	response, err := e.finalizeBlock(ctx, state, block, id, GetResultCodes(results))
+	if err == nil {
+		err = checkExecution(response, results.AppHash, GetResultCodes(results))
+	}
 	if err != nil {
 		return nil, err
 	}
-	if lacksEvents && bytes.Equal(response.AppHash, results.AppHash) &&
-		computeResultsHash(response.TxResults) == computeResultsHash(results.TxResults) {
+	if lacksEvents && computeResultsHash(response.TxResults) == computeResultsHash(results.TxResults) {
 		results.Events, results.TxResults = response.Events, response.TxResults
 		if err := ownEvents.AddResults(state.Height+1, results); err != nil {
 			return nil, err

@@ -25,7 +25,8 @@ var (
 // Mismatch describes an application that does not hold the store's state, and cannot get it without peers.
 type Mismatch struct {
 	ApplicationHeight int64
-	// Cause matches ErrUninitialized, ErrRestorePending, ErrApplicationAhead, or the store's ErrPruned or ErrDamaged.
+	// Cause matches ErrUninitialized, ErrRestorePending, ErrApplicationAhead, ErrUnfinishedBlock, or the store's
+	// ErrPruned or ErrDamaged.
 	Cause error
 }
 
@@ -84,7 +85,8 @@ func (e *Executor) AdoptState(ctx context.Context, checkpoint store.Checkpoint) 
 	return nil
 }
 
-// AdoptBlock ends ErrApplicationAhead with the verified entry of the application's height, which follows before.
+// AdoptBlock ends ErrApplicationAhead with the verified entry of the application's height, or ErrUnfinishedBlock with
+// that of the next height. entry follows before.
 func (e *Executor) AdoptBlock(ctx context.Context, before *chain.State, entry store.Entry) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	abciclient "github.com/cometbft/cometbft/abci/client"
@@ -24,6 +27,8 @@ const (
 // with the four connections that the specification prescribes. A lost connection fails every later call.
 type RemoteApplication struct {
 	consensus, mempool, query, snapshot remoteConnection
+	listenerID                          string
+	hasStartedAfterNode                 bool
 	// waitUntilReady, if set, precedes each CheckTx.
 	waitUntilReady func() error
 	// finalizeMutex is held during FinalizeBlock, and guards hasRefusedBlock.
@@ -35,7 +40,10 @@ type RemoteApplication struct {
 // Cosmos SDK application does so at an upgrade height. The node must start again once that process has ended.
 var ErrBlockRefused = errors.New("the application has refused to execute a block")
 
-var _ abci.Application = (*RemoteApplication)(nil)
+var (
+	_ abci.Application = (*RemoteApplication)(nil)
+	_ Process          = (*RemoteApplication)(nil)
+)
 
 type remoteConnection struct {
 	abciclient.Client
@@ -61,6 +69,9 @@ func DialApplication(ctx context.Context, address string, logger *slog.Logger) (
 			// A new client's flush timer can fire, and then repeats every 20 ns until it is read or stopped.
 			// Stop ignores a client that has not started.
 			client.OnStop()
+			if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, fs.ErrNotExist) {
+				application.hasStartedAfterNode = true
+			}
 			if attempt == 0 {
 				logger.Warn("waiting for the application", "proxy_app", address, "error", err)
 			}
@@ -73,7 +84,30 @@ func DialApplication(ctx context.Context, address string, logger *slog.Logger) (
 			}
 		}
 	}
+	application.listenerID = identifyListener(address)
 	return application, nil
+}
+
+// GetListenerID implements Process.
+func (a *RemoteApplication) GetListenerID() string { return a.listenerID }
+
+// HasStartedAfterNode implements Process.
+func (a *RemoteApplication) HasStartedAfterNode() bool { return a.hasStartedAfterNode }
+
+// HasExited implements Process. Only the peer's own close gives EOF; a network failure gives a timeout or a reset. A
+// server closes a single connection after an error, so two must have ended.
+func (a *RemoteApplication) HasExited(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, echoTimeout)
+	defer cancel()
+	if _, err := callRemote(ctx, a.query, abciclient.Client.Echo, ""); err == nil {
+		return false
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-a.snapshot.Quit():
+		return errors.Is(a.snapshot.Error(), io.EOF)
+	}
 }
 
 func (a *RemoteApplication) listConnections() []*remoteConnection {

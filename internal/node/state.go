@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 
@@ -73,8 +74,11 @@ func (n *node) openApplication() (application, error) {
 }
 
 func (n *node) closeState() (err error) {
+	if n.executor != nil {
+		err = n.executor.RecordApplicationExit(context.WithoutCancel(n.ctx))
+	}
 	if n.application != nil {
-		err = n.application.Close()
+		err = errors.Join(err, n.application.Close())
 	}
 	if n.store != nil {
 		err = errors.Join(err, n.store.Close())

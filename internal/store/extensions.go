@@ -2,8 +2,6 @@ package store
 
 import (
 	"encoding/json"
-	"errors"
-	"io/fs"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
@@ -38,12 +36,5 @@ func (s *Store) SaveExtensions(extensions *Extensions) error {
 // LoadExtensions returns an empty value if the file is missing or damaged, since peers have the extensions too.
 func (s *Store) LoadExtensions() (*Extensions, error) {
 	extensions := &Extensions{}
-	item, err := s.directory.readRecord(extensionsName, extensionsFormatVersion, 0)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalidRecord) {
-		return extensions, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return extensions, json.Unmarshal(item.body, extensions)
+	return extensions, s.loadOptionalJSON(extensionsName, extensionsFormatVersion, extensions)
 }

@@ -52,6 +52,8 @@ type Store struct {
 	fileSize   int64
 	syncedSize int64
 	failure    error
+	// startedBlockFile is nil until SaveStartedBlock.
+	startedBlockFile vfs.File
 
 	// mutex guards the fields below, which change only while writeMutex is held as well.
 	mutex    sync.RWMutex
@@ -123,6 +125,9 @@ func (s *Store) Close() error {
 		err = s.syncLog()
 	}
 	s.failure = errClosed
+	if s.startedBlockFile != nil {
+		err = errors.Join(err, s.startedBlockFile.Close())
+	}
 	return errors.Join(err, s.closeFile(), s.lock.Close())
 }
 

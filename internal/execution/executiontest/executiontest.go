@@ -2,6 +2,8 @@
 package executiontest
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -87,6 +89,8 @@ func (n *Network) NewValidatorCreation(name string, power uint64) []byte {
 
 // Options configure a Node. The zero value keeps every block, in memory.
 type Options struct {
+	// Context, if set, replaces that of the test while the node opens.
+	Context            context.Context
 	FS                 vfs.FS
 	Directory          string
 	RetainBlocks       int64
@@ -132,7 +136,7 @@ func (n *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 	}
 	genesisHash, err := n.Genesis.Hash()
 	require.NoError(t, err)
-	node.Executor, err = execution.Open(t.Context(), execution.Config{
+	node.Executor, err = execution.Open(cmp.Or(options.Context, t.Context()), execution.Config{
 		GenesisHash: genesisHash, ReadGenesis: func() (*chain.Genesis, error) { return n.Genesis, nil },
 		Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks,
 		OnCommit: options.OnCommit, LockMempool: options.LockMempool, Trusted: options.Trusted,
