@@ -52,7 +52,7 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 		case errors.Is(mismatch.Cause, execution.ErrApplicationAhead):
 			err = s.followApplication(ctx, mismatch.ApplicationHeight)
 		case errors.Is(mismatch.Cause, execution.ErrUnfinishedBlock):
-			if !s.hasKey() || !s.config.MayCommit(s.getHeight()+1) {
+			if !s.hasKey() || !s.config.HasRespondingQuorum() {
 				startTime = s.config.Now()
 			}
 			err = s.finishBlock(ctx, s.getHeight()+1, s.config.Now().Sub(startTime) > resultsTimeout)
@@ -215,7 +215,7 @@ func (s *Syncer) fetchProvenEntry(
 		hash := hashState(entry.State)
 		s.reports.addReport(validators[report.peer], height, hash)
 		if after == nil && s.reports.isProven(hash) || after != nil && hash == hashState(after) {
-			entry.EventStatus, err = s.confirmEvents(ctx, fetched.block, report)
+			entry.EventStatus, err = s.resolveEvents(ctx, fetched.block, report)
 			return before, entry, err
 		}
 	}

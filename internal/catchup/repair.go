@@ -6,9 +6,11 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -22,6 +24,9 @@ const (
 	repairInterval = 2 * time.Second
 	// A node with a key repairs at most repairBytesPerSecond, so that its link and its peers stay free for votes.
 	repairBytesPerSecond = 1 << 20
+	// A batch ends at maxRepairBlocks, or once it has maxRepairBytes.
+	maxRepairBlocks = 64
+	maxRepairBytes  = 32 << 20
 	// A scrub reads scrubBytesPerSecond, and counts a height as at least minScrubbedBytes.
 	scrubInterval       = 24 * time.Hour
 	scrubBytesPerSecond = 4 << 20
@@ -172,13 +177,36 @@ func (s *Syncer) repairBatch(ctx context.Context, answer *reply, damage store.Da
 			return err
 		}
 	}
-	firstHeight = max(firstHeight, lastHeight+1-maxPipelineBytes/s.config.Executor.State().Params.MaxBlockBytes)
+	firstHeight = max(firstHeight, lastHeight+1-maxRepairBlocks)
 	if err = s.repairHeights(ctx, peer, firstHeight, lastHeight, after); errors.Is(err, errUnverifiable) {
 		return s.repairHeights(ctx, peer, lastHeight, lastHeight, after)
 	}
 	return err
 }
 
+// fetchEntries returns the entries that end at lastHeight, as far down to before as maxRepairBytes allows. The size
+// limit of those heights is unknown, since votes change it.
+func (s *Syncer) fetchEntries(
+	ctx context.Context, peer p2p.ID, before *chain.State, lastHeight int64, after *chain.State,
+) ([]store.Entry, error) {
+	entries := make([]store.Entry, lastHeight-before.Height)
+	group, groupContext := errgroup.WithContext(ctx)
+	slots, firstIndex := semaphore.NewWeighted(requestsPerPeer), len(entries)
+	var fetchedBytes atomic.Int64
+	for firstIndex > 0 && slots.Acquire(groupContext, 1) == nil && fetchedBytes.Load() < maxRepairBytes {
+		firstIndex--
+		entry, height := &entries[firstIndex], before.Height+1+int64(firstIndex)
+		group.Go(func() (err error) {
+			defer slots.Release(1)
+			*entry, err = s.fetchEntry(groupContext, peer, height, before.Rules, s.newRepairVerifier(height, lastHeight, after))
+			fetchedBytes.Add(int64(len(entry.Encoded) + entry.Results.Size()))
+			return err
+		})
+	}
+	return entries[firstIndex:], cmp.Or(group.Wait(), ctx.Err())
+}
+
+// repairHeights stores the heights up to lastHeight that fetchEntries returns.
 func (s *Syncer) repairHeights(
 	ctx context.Context, peer p2p.ID, firstHeight, lastHeight int64, after *chain.State,
 ) error {
@@ -186,18 +214,12 @@ func (s *Syncer) repairHeights(
 	if err != nil {
 		return err
 	}
-	entries := make([]store.Entry, lastHeight-firstHeight+1)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(requestsPerPeer)
-	for index := range entries {
-		group.Go(func() (err error) {
-			height := firstHeight + int64(index)
-			verify := s.newRepairVerifier(height, lastHeight, after)
-			entries[index], err = s.fetchEntry(groupContext, peer, height, proof.state.Rules, verify)
-			return err
-		})
+	entries, err := s.fetchEntries(ctx, peer, proof.state, lastHeight, after)
+	if fetchedHeight := lastHeight + 1 - int64(len(entries)); err == nil && fetchedHeight > firstHeight {
+		firstHeight = fetchedHeight
+		proof, err = s.fetchStateProof(ctx, peer, firstHeight-1)
 	}
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		return err
 	}
 	switch err = s.config.Executor.RepairBlocks(proof.state, after, entries); {

@@ -87,7 +87,6 @@ func TestRepairOnlyWithConfirmedEvents(t *testing.T) {
 	}{
 		"only holder of hashed events forges": {true, []resultsEdit{forgeEvents}, "hash covers different events"},
 		"second holder fails":                 {false, []resultsEdit{forgeEvents, refuseResults}, "a second peer fails"},
-		"two holders differ":                  {false, []resultsEdit{forgeEvents, keepEvents}, "peers report different"},
 		"third holder decides":                {false, []resultsEdit{forgeEvents, keepEvents, keepEvents}, ""},
 		"index flags differ":                  {false, []resultsEdit{flipIndexFlag, keepEvents}, ""},
 	} {
@@ -110,6 +109,36 @@ func TestRepairOnlyWithConfirmedEvents(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRepairBlocksWhoseEventsDifferBetweenPeers(t *testing.T) {
+	t.Parallel()
+	c := newDamagedCopy(t, 0)
+	c.removePath(c.getSegmentPath(1))
+	c.options.WrapApplication = hideFastPaths
+	node := c.network.StartNode(t, c.options)
+	syncer, _ := connectEditingPeers(t, node, c.source, forgeEvents, keepEvents)
+	repairAllDamage(t, syncer)
+	requireWithheldEvents(t, node)
+}
+
+func TestKeepOnlyTextsThatTwoPeersReport(t *testing.T) {
+	t.Parallel()
+	c := newDamagedCopy(t, 0)
+	c.removePath(c.getSegmentPath(1))
+	c.options.WrapApplication = hideFastPaths
+	node := c.network.StartNode(t, c.options)
+	setTexts := func(log string) resultsEdit {
+		return func(results *abci.ResponseFinalizeBlock) bool {
+			results.TxResults[0].Log, results.TxResults[0].Codespace = log, "bank"
+			return true
+		}
+	}
+	syncer, _ := connectEditingPeers(t, node, c.source, setTexts("first"), setTexts("second"))
+	repairAllDamage(t, syncer)
+	results, err := node.Store.LoadResults(20)
+	require.NoError(t, err)
+	require.Equal(t, resultTexts{"", "", "bank"}, listResultTexts(results)[0])
 }
 
 func TestIgnoreIncompleteEventsOfFirstRelease(t *testing.T) {

@@ -22,8 +22,6 @@ const (
 	maxQueuedRequests        = 4096
 	maxQueuedRequestsPerPeer = maxPipelineDepth
 	maxListedSnapshots       = 10
-	// typicalChunkBytes sizes the send queue. A larger chunk is sent when the queue is empty.
-	typicalChunkBytes = 10 << 20
 )
 
 // server answers requests in arrival order on one goroutine. That bounds what any number of
@@ -108,7 +106,10 @@ func (s *server) sendResponse(to p2p.ID, request *catchuppb.Request, response *c
 			response.Base = damage.LastHeight + 1
 		}
 	}
-	s.config.Host.Send(to, responseChannel, chain.MustMarshal(response))
+	// A full queue would otherwise cost the peer a timeout.
+	if !s.config.Host.Send(to, responseChannel, chain.MustMarshal(response)) && response.Refusal == "" {
+		s.sendResponse(to, request, &catchuppb.Response{Refusal: overBudgetRefusal})
+	}
 }
 
 func (s *server) answerRequest(ctx context.Context, request *catchuppb.Request) *catchuppb.Response {

@@ -88,6 +88,8 @@ type Config struct {
 	HaltHeight int64
 	// MayCommit, if set, must allow a block that has no known successor. It must not block.
 	MayCommit func(height int64) bool
+	// HasRespondingQuorum, if set, reports whether nodes of over two thirds of the power answer, voting or not.
+	HasRespondingQuorum func() bool
 	// GetLoad, if set, returns the utilization of the node's processor or uplink, from 0 to 1.
 	GetLoad func() float64
 	// RunInBackground, if set, is that of platform.Environment.
@@ -124,6 +126,9 @@ func New(config Config) *Syncer {
 	if config.MayCommit == nil {
 		config.MayCommit = func(int64) bool { return true }
 	}
+	if config.HasRespondingQuorum == nil {
+		config.HasRespondingQuorum = func() bool { return false }
+	}
 	if config.GetLoad == nil {
 		config.GetLoad = func() float64 { return 0 }
 	}
@@ -139,7 +144,7 @@ func New(config Config) *Syncer {
 	}, syncer.server.handleRequest)
 	config.Host.Register(responseChannel, p2p.Limits{
 		Name: "catchup_response", Priority: p2p.PriorityLow, MaxMessageBytes: maxResponseBytes,
-		MaxQueueBytes: (requestsPerPeer + 1) * max(int(config.Executor.State().Params.MaxBlockBytes), typicalChunkBytes),
+		MaxQueueBytes: (requestsPerPeer + 1) * chain.MaxBlockBytesLimit,
 	}, syncer.client.handleResponse)
 	config.Host.OnPeerChange(func(peer p2p.Peer, connected bool) {
 		if connected {

@@ -38,7 +38,7 @@ func TestOpenAndServeDataOfFormatVersionOne(t *testing.T) {
 	for height := int64(3); height <= 8; height++ {
 		block, _, err := node.Store.LoadBlock(height)
 		require.NoError(t, err)
-		locations, err := node.Store.FindTransactions(chain.HashEachTransaction(block.Transactions)[0])
+		locations, err := node.Store.FindTransactionsFrom(chain.HashEachTransaction(block.Transactions)[0], 0)
 		require.NoError(t, err)
 		require.Equal(t, []store.Location{{Height: height}}, locations)
 	}

@@ -29,8 +29,8 @@ func identifyListener(address string) string {
 		return ""
 	}
 	// A table that cannot be read, such as that of a disabled IPv6, lists no socket.
-	ipv4Sockets, _ := tables.NetTCP()
-	ipv6Sockets, _ := tables.NetTCP6()
+	ipv4Sockets, _ := tables.NetTCP()  //nolint:staticcheck // The faster netlink is denied by the systemd unit.
+	ipv6Sockets, _ := tables.NetTCP6() //nolint:staticcheck // As above.
 	isLocal := target.IP == nil || target.IP.IsLoopback() || target.IP.IsUnspecified()
 	var inodes []uint64
 	for _, socket := range slices.Concat(ipv4Sockets, ipv6Sockets) {

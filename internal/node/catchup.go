@@ -20,6 +20,7 @@ func (n *node) openCatchup() error {
 		Trusted:   execution.TrustedBlock{Height: n.config.Catchup.TrustedHeight, Hash: trustedHash},
 		MayCommit: n.mayCommit, HaltHeight: n.config.HaltHeight, RunInBackground: n.env.RunInBackground,
 		SendToValidator: n.network.NewSender(catchupTopic), GetLoad: n.network.GetLoad, Assembler: n.network,
+		HasRespondingQuorum: n.hasRespondingQuorum,
 	}
 	catchupConfig.ExpectsPeers = len(n.config.P2P.Seeds)+len(n.config.P2P.PersistentPeers) > 0
 	if err := n.configureInitialTrust(&catchupConfig); err != nil {

@@ -104,6 +104,14 @@ func (n *node) listRespondents(validators *chain.ValidatorSet) (respondents, rea
 	return n.driver.ListRespondents(platform.ReadBootClock(), n.network.GetPreviousPollTime(), validators)
 }
 
+func (n *node) hasRespondingQuorum() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	validators := n.executor.State().Validators
+	respondents, _ := n.listRespondents(validators)
+	return validators.HasQuorum(validators.SumPower(respondents))
+}
+
 // lacksRespondents reports whether the validators that are silent in a halt have a quorum. It requires the mutex.
 func (n *node) lacksRespondents() bool {
 	if !n.signing.isHaltReported {

@@ -14,6 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/search"
 )
 
 const maxQueryLength = 512
@@ -40,6 +41,8 @@ type eventFilter struct {
 	eventType         string
 	transactionHash   *chain.Hash
 	transactionHeight *int64
+	// heights includes all that the conditions allow.
+	heights search.Range
 	// remaining holds the other conditions, and is nil if there are none.
 	remaining *query.Query
 	// equalities are those of remaining that compare an attribute with a text. They exclude most events cheaply.
@@ -62,7 +65,7 @@ func (s *Server) parseFilter(text string) (*eventFilter, error) {
 	if err != nil {
 		return nil, err
 	}
-	filter := &eventFilter{}
+	filter := &eventFilter{heights: search.GetHeights(cmttypes.TxHeightKey, conditions)}
 	if conditions = slices.DeleteFunc(conditions, filter.extractCondition); len(conditions) > 0 {
 		filter.remaining, err = query.Compile(conditions)
 	}

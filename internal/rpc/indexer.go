@@ -18,8 +18,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// repairCheckInterval is how soon the indexer notices a repair while no block commits.
-const repairCheckInterval = 500 * time.Millisecond
+const (
+	// repairCheckInterval is how soon the indexer notices a repair while no block commits.
+	repairCheckInterval = 500 * time.Millisecond
+	// prunedHeightRetention bounds the time between two pages of one search.
+	prunedHeightRetention = 2 * time.Minute
+)
 
 // eventIndexer makes the event index converge to the retained, published blocks whose events are complete. It compares
 // the two sets of heights, so an upgrade, a crash, a snapshot and a repair need no code of their own. It runs on the
@@ -31,7 +35,8 @@ type eventIndexer struct {
 	nextChange atomic.Pointer[chan struct{}]
 	// incompleteHeights are those found with errIncompleteEvents, which no repair ends.
 	incompleteHeights atomic.Pointer[search.HeightSet]
-	longSearchSlots   chan struct{}
+	// prunedRetention is the least time for which a pruned height stays indexed, for checkPrunedMatches.
+	prunedRetention time.Duration
 }
 
 // newEventIndexer returns nil if the configuration disables the index.
@@ -43,7 +48,7 @@ func newEventIndexer(server *Server) *eventIndexer {
 	if !isEnabled {
 		return nil
 	}
-	indexer := &eventIndexer{server: server, longSearchSlots: make(chan struct{}, maxLongSearches)}
+	indexer := &eventIndexer{server: server, prunedRetention: prunedHeightRetention}
 	indexer.nextChange.Store(new(make(chan struct{})))
 	indexer.incompleteHeights.Store(&search.HeightSet{})
 	return indexer
@@ -81,6 +86,9 @@ func (v *blockView) computeFingerprint() search.Fingerprint {
 }
 
 func (x *eventIndexer) followStore(ctx context.Context, database *pebble.DB) error {
+	// sampledBase is the store's base at sampleTime. The heights below expiredBase were pruned before the last sample.
+	var expiredBase, sampledBase int64
+	var sampleTime time.Time
 	for ctx.Err() == nil {
 		nextCommit := *x.server.nextCommit.Load()
 		indexed, err := search.LoadHeights(database)
@@ -89,7 +97,10 @@ func (x *eventIndexer) followStore(ctx context.Context, database *pebble.DB) err
 		}
 		retained := x.server.getRetainedHeights()
 		addedHeight := x.selectNextHeight(indexed, retained)
-		hasPrunedHeight := len(indexed) > 0 && indexed[0].First < retained.First
+		if time.Since(sampleTime) >= x.prunedRetention {
+			expiredBase, sampledBase, sampleTime = sampledBase, retained.First, time.Now()
+		}
+		hasPrunedHeight := len(indexed) > 0 && indexed[0].First < min(expiredBase, retained.First)
 		if addedHeight == 0 && !hasPrunedHeight {
 			x.announceChange()
 			select {
@@ -169,6 +180,12 @@ func (x *eventIndexer) listUnreadableHeights() (gaps []unreadableHeights) {
 // addBlock skips an unreadable block, which listUnreadableHeights has from then on.
 func (x *eventIndexer) addBlock(database *pebble.DB, height int64) error {
 	view, err := x.server.blocks.readBlock(height)
+	// The built-in application flags only addresses, but a query may compare its amounts too. A peer's flags come from its
+	// own configuration.
+	indexesAll := x.server.blocks.interpreter != nil
+	if err == nil && !indexesAll {
+		indexesAll, err = x.server.backend.Store.MayHavePeerEvents(height)
+	}
 	switch {
 	case errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged):
 		return nil
@@ -180,10 +197,9 @@ func (x *eventIndexer) addBlock(database *pebble.DB, height int64) error {
 	case view.eventsErr != nil:
 		return nil
 	}
-	// The built-in application flags only addresses, but a query may compare its amounts too.
 	block := &search.Block{
 		Height: height, Fingerprint: view.computeFingerprint(), Events: view.results.Events,
-		IndexesAllAttributes: view.interpreter != nil,
+		IndexesAllAttributes: indexesAll,
 	}
 	for index, transaction := range view.Transactions {
 		if view.isFinal(index) {

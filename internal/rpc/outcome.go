@@ -40,36 +40,42 @@ func (r searchResult) isFailure() bool {
 }
 
 // searchStore prefers a success to a failure, since a block may repeat a transaction.
-func (s *Server) searchStore(hash chain.Hash) (found searchResult, err error) {
-	found.firstHeight, found.lastHeight = s.backend.Store.Base(), s.getLatestHeight()
-	locations, err := s.backend.Store.FindTransactions(hash)
-	if damage, isDamage := errors.AsType[store.Damage](err); isDamage {
-		found.firstHeight, found.damageErr = max(found.firstHeight, damage.LastHeight+1), err
-	} else if err != nil {
-		return found, err
-	}
-	for _, location := range locations {
-		if location.Height > s.getLatestHeight() {
-			break
+func (s *Server) searchStore(call *jsonrpc.Call, hash chain.Hash) (found searchResult, err error) {
+	found.lastHeight = s.getLatestHeight()
+	err = s.visitOccurrences(call, hash, &found, func(view *blockView, index int) bool {
+		if view.isFinal(index) {
+			found.view, found.index = view, index
+		}
+		return view.results.TxResults[index].IsOK()
+	})
+	return found, err
+}
+
+// visitOccurrences visits the published occurrences of hash from searched.firstHeight on, oldest first, until visit
+// returns true. It then raises searched.firstHeight above the heights that are pruned or could not be read.
+func (s *Server) visitOccurrences(
+	call *jsonrpc.Call, hash chain.Hash, searched *searchResult, visit func(view *blockView, index int) bool,
+) error {
+	budget, visitCount := s.newSearchBudget(call), 0
+	defer budget.release()
+	err := s.backend.Store.VisitTransactions(hash, searched.firstHeight, func(location store.Location) (bool, error) {
+		if location.Height < searched.firstHeight || location.Height > s.getLatestHeight() {
+			return false, nil
+		}
+		if visitCount++; visitCount > 1 { // A usual lookup never waits, and is no long search.
+			if err := budget.checkLimits(); err != nil {
+				return true, err
+			}
 		}
 		view, err := s.blocks.loadBlock(location.Height)
-		if errors.Is(err, store.ErrPruned) {
-			continue
-		}
-		if err != nil {
-			return found, err
-		}
-		if view.isFinal(location.Index) {
-			found.view = view
-			found.index = location.Index
-		}
-		if view.results.TxResults[location.Index].IsOK() {
-			return found, nil
-		}
+		return err == nil && visit(view, location.Index), err
+	})
+	searched.firstHeight = max(searched.firstHeight, s.backend.Store.Base())
+	if damage, isDamage := errors.AsType[store.Damage](err); isDamage {
+		searched.firstHeight, searched.damageErr = max(searched.firstHeight, damage.LastHeight+1), err
+		return nil
 	}
-	// Pruning may have advanced during the search.
-	found.firstHeight = max(found.firstHeight, s.backend.Store.Base())
-	return found, nil
+	return err
 }
 
 // searchAppliedBlocks covers every block that an earlier CheckTx has reflected.
@@ -79,7 +85,7 @@ func (s *Server) searchAppliedBlocks(call *jsonrpc.Call, hash chain.Hash) (searc
 	}
 	// A catch-up may end during the search.
 	staleErr := s.checkCaughtUp()
-	found, err := s.searchStore(hash)
+	found, err := s.searchStore(call, hash)
 	if err == nil && found.isFailure() && s.blocks.interpreter != nil {
 		found, err = s.confirmFailure(call, hash, found)
 	}
@@ -99,7 +105,7 @@ func (s *Server) confirmFailure(call *jsonrpc.Call, hash chain.Hash, found searc
 	case s.blocks.classifyCode(check.Code) != fastpath.ClassNonceUsed:
 		found.view = nil
 	case s.getLatestHeight() > found.lastHeight:
-		found, err = s.searchStore(hash)
+		found, err = s.searchStore(call, hash)
 	}
 	if err != nil || !found.isFailure() {
 		return found, err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,17 +20,15 @@ import (
 )
 
 const (
-	// searchTimeSlice is how long a search keeps its worker. One that needs more is a long search.
-	searchTimeSlice = 10 * time.Millisecond
-	maxLongSearches = 16
-	searchTimeout   = 10 * time.Second
 	// indexWaitTimeout is how long a search waits for the indexer to reach its heights.
-	indexWaitTimeout    = 3 * time.Second
-	maxSearchReplyBytes = maxBufferedBytes / 2
+	indexWaitTimeout = 3 * time.Second
 )
 
 var errNoEventIndex = errors.New("events are not indexed; set rpc.index_events = true in node.toml, read " +
 	"block_results for each height, or subscribe")
+
+var errShiftedPages = errors.New("pruning may have shifted the pages of this query, which would skip results; " +
+	"give it a lower limit on the height, or use order_by=desc")
 
 func parseOrder(orderBy string, isDescendingByDefault bool) (isDescending bool, err error) {
 	if !slices.Contains([]string{"", "asc", "desc"}, orderBy) {
@@ -40,26 +39,22 @@ func parseOrder(orderBy string, isDescendingByDefault bool) (isDescending bool, 
 
 // eventSearch is one request to the event index.
 type eventSearch struct {
-	server       *Server
-	call         *jsonrpc.Call
+	searchBudget
 	page         *jsonrpc.Integer
 	pageSize     int
 	isDescending bool
 	// listName is the member of the reply that lists the results of encodeMatch.
 	listName    string
 	encodeMatch func(pebble.Reader, search.Match) (json.RawMessage, error)
-
-	deadline, sliceEnd time.Time
-	isLong             bool
 }
 
 func (s *Server) searchTransactionEvents(
 	call *jsonrpc.Call, params searchParams, isDescending bool,
 ) (json.RawMessage, error) {
-	var prover *transactionProver
+	var prover transactionProver
 	request := &eventSearch{
-		server: s, call: call, page: params.Page, pageSize: resolvePageSize(params.PerPage), isDescending: isDescending,
-		listName: "txs",
+		searchBudget: s.newSearchBudget(call), page: params.Page, pageSize: resolvePageSize(params.PerPage),
+		isDescending: isDescending, listName: "txs",
 		encodeMatch: func(reader pebble.Reader, match search.Match) (json.RawMessage, error) {
 			found, err := search.LoadTransaction(reader, match)
 			if err != nil {
@@ -69,14 +64,10 @@ func (s *Server) searchTransactionEvents(
 				Hash: cmttypes.Tx(found.Tx).Hash(), Height: found.Height, Index: found.Index, TxResult: found.Result,
 				Tx: found.Tx,
 			}
-			if params.Prove && (prover == nil || prover.view.Header.Height != match.Height) {
-				view, err := s.blocks.loadBlock(match.Height)
-				if err != nil {
+			if params.Prove {
+				if err := prover.selectBlock(s.blocks, match.Height); err != nil {
 					return nil, err
 				}
-				prover = &transactionProver{view: view}
-			}
-			if params.Prove {
 				result.Proof = prover.proveTransaction(int(match.Index))
 			}
 			return cmtjson.Marshal(result)
@@ -94,8 +85,8 @@ func (s *Server) searchBlockEvents(call *jsonrpc.Call, params blockSearchParams)
 		return nil, err
 	}
 	request := &eventSearch{
-		server: s, call: call, page: params.Page, pageSize: resolvePageSize(params.PerPage), isDescending: isDescending,
-		listName: "blocks",
+		searchBudget: s.newSearchBudget(call), page: params.Page, pageSize: resolvePageSize(params.PerPage),
+		isDescending: isDescending, listName: "blocks",
 		encodeMatch: func(_ pebble.Reader, match search.Match) (json.RawMessage, error) {
 			view, err := s.blocks.loadBlock(match.Height)
 			if err != nil {
@@ -135,28 +126,29 @@ func (e *eventSearch) answerQuery(kind search.Kind, text string) (reply json.Raw
 		return nil, err
 	}
 	indexer, startTime := e.server.indexer, time.Now()
-	defer func() {
-		if e.isLong {
-			<-indexer.longSearchSlots
-		}
-	}()
+	defer e.release()
 	requested := query.Heights
 	// A catch-up may end before the latest height is read.
 	staleErr, lastHeight := e.server.checkCaughtUp(), e.server.getLatestHeight()
 	if staleErr != nil && requested.Last > lastHeight {
 		return nil, staleErr
 	}
-	for e.deadline = startTime.Add(searchTimeout); ; {
+	for {
 		nextChange, base := *indexer.nextChange.Load(), e.server.getRetainedHeights().First
-		if !requested.IsEmpty() && (requested.Last < base || 1 < requested.First && requested.First < base) {
-			return nil, fmt.Errorf("height %d is not available, lowest height is %d", requested.First, base)
+		if err := checkRetained(requested, base); err != nil {
+			return nil, err
 		}
 		query.Heights = requested.Intersect(search.Range{First: base, Last: lastHeight})
 		e.sliceEnd = time.Now().Add(searchTimeSlice)
 		err = indexer.database.Read(func(database *pebble.DB) (err error) {
 			snapshot := database.NewSnapshot()
 			defer snapshot.Close()
-			reply, err = e.readPage(snapshot, query)
+			if requested.First < base && isLaterAscendingPage(e.page, e.isDescending) {
+				err = e.checkPrunedMatches(snapshot, *query)
+			}
+			if err == nil {
+				reply, err = e.readPage(snapshot, query)
+			}
 			return err
 		})
 		if missing, isMissing := errors.AsType[search.MissingError](err); isMissing {
@@ -176,6 +168,37 @@ func (e *eventSearch) answerQuery(kind search.Kind, text string) (reply json.Raw
 			return nil, err
 		}
 	}
+}
+
+// checkRetained refuses a query that names pruned heights.
+func checkRetained(requested search.Range, base int64) error {
+	if !requested.IsEmpty() && (requested.Last < base || 1 < requested.First && requested.First < base) {
+		return fmt.Errorf("height %d is not available, lowest height is %d", requested.First, base)
+	}
+	return nil
+}
+
+// isLaterAscendingPage reports whether the removal of the oldest matches shifts the page.
+func isLaterAscendingPage(page *jsonrpc.Integer, isDescending bool) bool {
+	return page != nil && *page > 1 && !isDescending
+}
+
+// checkPrunedMatches returns errShiftedPages if query matches in a pruned block that the index still has.
+func (e *eventSearch) checkPrunedMatches(reader pebble.Reader, query search.Query) error {
+	indexed, err := search.LoadHeights(reader)
+	if err != nil {
+		return err
+	}
+	for _, query.Heights = range indexed.Subtract(search.Range{First: query.Heights.First, Last: math.MaxInt64 - 1}) {
+		_, matchCount, err := search.Search(reader, &query, search.Page{}, e.checkLimits)
+		if err != nil {
+			return err
+		}
+		if matchCount > 0 {
+			return errShiftedPages
+		}
+	}
+	return nil
 }
 
 func (e *eventSearch) waitForIndexer(nextChange <-chan struct{}) error {
@@ -198,44 +221,6 @@ func (e *eventSearch) readPage(reader pebble.Reader, query *search.Query) (json.
 	if err != nil {
 		return nil, err
 	}
-	list := json.RawMessage{'['}
-	for position, match := range matches {
-		if err := e.checkLimits(); err != nil {
-			return nil, err
-		}
-		encoded, err := e.encodeMatch(reader, match)
-		if err != nil {
-			return nil, err
-		}
-		if position > 0 {
-			list = append(list, ',')
-		}
-		if list = append(list, encoded...); position > 0 && len(list) > maxSearchReplyBytes {
-			return nil, fmt.Errorf("the first %d results of the page exceed %d bytes; lower per_page", position+1,
-				maxSearchReplyBytes)
-		}
-	}
-	return encodeObject(member{e.listName, append(list, ']')}, member{"total_count", totalCount},
-		member{"first_height", query.Heights.First}, member{"last_height", query.Heights.Last})
-}
-
-// checkLimits lets waiting requests have the worker after each time slice.
-func (e *eventSearch) checkLimits() error {
-	if time.Until(e.sliceEnd) > 0 {
-		return nil
-	}
-	if time.Until(e.deadline) <= 0 {
-		return fmt.Errorf("search has not ended within %v; add a condition on the height, or one with '='", searchTimeout)
-	}
-	if !e.isLong {
-		select {
-		case e.server.indexer.longSearchSlots <- struct{}{}:
-			e.isLong = true
-		default:
-			return jsonrpc.NewServerError("server is overloaded: %d long searches are running", maxLongSearches)
-		}
-	}
-	err := e.call.Wait(e.call.Err)
-	e.sliceEnd = time.Now().Add(searchTimeSlice)
-	return err
+	return e.encodePage(e.listName, len(matches), totalCount, query.Heights,
+		func(position int) (json.RawMessage, error) { return e.encodeMatch(reader, matches[position]) })
 }

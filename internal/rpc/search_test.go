@@ -107,26 +107,77 @@ func TestSearchByEventOrdersPagesAndProves(t *testing.T) {
 	node.requireMatchCount(6, transferQuery+" AND tx.height <= 3")
 }
 
-func TestExternalApplicationIsIndexedByDefault(t *testing.T) {
+// restartWithExternalApplication replaces the server with one that does not know the application's codes and events.
+func (n *testNode) restartWithExternalApplication() {
+	n.stopServer()
+	backend := n.server.backend
+	backend.Application = abci.NewBaseApplication()
+	n.server = NewServer(DefaultConfig(), backend)
+	n.startServer()
+}
+
+func TestIndexFlaggedAttributesOfOwnEventsAndAllOfFetchedOnes(t *testing.T) {
 	node := startTestNode(t, 1)
 	require.Nil(t, node.server.indexer)
 	node.commitTransferBlocks(2)
-	node.rewriteBlock(2, func(_ *chain.Block, results *abci.ResponseFinalizeBlock) {
-		results.Events = []abci.Event{{Type: "send_packet", Attributes: []abci.EventAttribute{
-			{Key: "sequence", Value: "7", Index: true}, {Key: "data", Value: "7"},
-		}}}
-	})
-	node.stopServer()
-	backend := node.server.backend
-	backend.Application = abci.NewBaseApplication()
-	node.server = NewServer(DefaultConfig(), backend)
-	node.startServer()
+	events := []abci.Event{{Type: "send_packet", Attributes: []abci.EventAttribute{
+		{Key: "sequence", Value: "7", Index: true}, {Key: "data", Value: "7"},
+	}}}
+	_, first := node.loadEntry(1)
+	_, own := node.loadEntry(2)
+	var err error
+	own.Results.Events = events
+	own.Encoded, err = own.Block.Encode()
+	require.NoError(t, err)
+	require.NoError(t, node.store.SkipTo(store.Checkpoint{State: first.State, Commit: first.Commit}))
+	require.NoError(t, node.store.CommitBlock(own))
+	node.rewriteBlock(1, func(_ *chain.Block, results *abci.ResponseFinalizeBlock) { results.Events = events })
+	node.restartWithExternalApplication()
 	node.requireMatchCount(4, "tx.height > 0")
-	for query, expectedCount := range map[string]int{"send_packet.sequence = '7'": 1, "send_packet.data = '7'": 0} {
+	for query, expectedCount := range map[string]int{
+		"send_packet.sequence = '7'": 2, "send_packet.data = '7'": 1, "send_packet.data = '7' AND block.height = 2": 0,
+	} {
 		found, err := node.comet.BlockSearch(t.Context(), query, nil, nil, "")
 		require.NoError(t, err)
 		require.Len(t, found.Blocks, expectedCount, query)
 	}
+}
+
+func TestSearchByHashListsEveryBlockOfRepeatedTransaction(t *testing.T) {
+	node := startTestNode(t, 1)
+	repeated := node.signTransfers(1)
+	for range 5 {
+		node.commitBlock(repeated)
+	}
+	node.restartWithExternalApplication()
+	query := fmt.Sprintf("tx.hash = '%v'", chain.HashEachTransaction(repeated)[0])
+	node.requireMatchCount(5, query)
+	found, err := node.comet.TxSearch(t.Context(), query+" AND tx.height > 1 AND tx.height < 5", true, new(2), new(2), "")
+	require.NoError(t, err)
+	require.Equal(t, 3, found.TotalCount)
+	require.EqualValues(t, 4, found.Txs[0].Height)
+
+	require.NoError(t, node.store.Prune(3))
+	node.requireRefusal("lowest height is 3", query+" AND tx.height > 1")
+	_, err = node.comet.TxSearch(t.Context(), query, false, new(2), new(2), "")
+	require.ErrorContains(t, err, "pruning may have shifted")
+}
+
+func TestRefuseLaterPageOnlyIfPruningHasShiftedIt(t *testing.T) {
+	node := startTestNode(t, 1, enableEventIndex)
+	node.commitEmptyBlocks(1)
+	node.commitTransferBlocks(3)
+	node.requireMatchCount(6, transferQuery)
+	readSecondPage := func(query, orderBy string) error {
+		_, err := node.comet.TxSearch(t.Context(), query, false, new(2), new(2), orderBy)
+		return err
+	}
+	require.NoError(t, node.store.Prune(2))
+	require.NoError(t, readSecondPage(transferQuery, "asc"))
+	require.NoError(t, node.store.Prune(3))
+	require.ErrorContains(t, readSecondPage(transferQuery, "asc"), "pruning may have shifted")
+	require.NoError(t, readSecondPage(transferQuery, "desc"))
+	require.NoError(t, readSecondPage(transferQuery+" AND tx.height >= 3", "asc"))
 }
 
 func TestSearchRefusesHeightsWithoutEvents(t *testing.T) {
@@ -164,7 +215,8 @@ func TestSearchRefusesHeightsWithoutEvents(t *testing.T) {
 }
 
 func TestIndexFollowsPruning(t *testing.T) {
-	node := startTestNode(t, 1, enableEventIndex)
+	node := startTestNode(t, 1)
+	node.restartWithIndex(node.fileSystem, func(server *Server) { server.indexer.prunedRetention = 0 })
 	node.commitTransferBlocks(5)
 	node.requireMatchCount(10, transferQuery)
 	require.NoError(t, node.store.Prune(4))
@@ -219,7 +271,9 @@ func TestLongSearchesAreLimited(t *testing.T) {
 	node.requireMatchCount(4, transferQuery)
 	// Each search has used up its first time slice.
 	runSearch := func(timeout time.Duration) error {
-		request := &eventSearch{server: node.server, pageSize: 1, deadline: time.Now().Add(timeout)}
+		request := &eventSearch{
+			searchBudget: searchBudget{server: node.server, deadline: time.Now().Add(timeout)}, pageSize: 1,
+		}
 		query, err := node.server.compileQuery(search.Transactions, transferQuery+" AND tx.height <= 2")
 		require.NoError(t, err)
 		return node.server.indexer.database.Read(func(database *pebble.DB) error {
@@ -229,7 +283,7 @@ func TestLongSearchesAreLimited(t *testing.T) {
 	}
 	require.ErrorContains(t, runSearch(0), "search has not ended within 10s")
 	for range maxLongSearches {
-		node.server.indexer.longSearchSlots <- struct{}{}
+		node.server.longSearchSlots <- struct{}{}
 	}
 	require.ErrorContains(t, runSearch(time.Hour), "16 long searches are running")
 }

@@ -40,6 +40,7 @@ type Server struct {
 	indexer *eventIndexer
 	// These bound the requests that wait for an external application, so that they leave connections to the others.
 	checkSlots, querySlots chan struct{}
+	longSearchSlots        chan struct{}
 	publication
 }
 
@@ -63,6 +64,7 @@ func NewServer(config Config, backend Backend) *Server {
 	server.eventBuffers.byHeight = map[int64]*blockEvents{}
 	slotCount := max(1, config.MaxConnections/4)
 	server.checkSlots, server.querySlots = make(chan struct{}, slotCount), make(chan struct{}, slotCount)
+	server.longSearchSlots = make(chan struct{}, maxLongSearches)
 	server.syncSignal = make(chan struct{}, 1)
 	server.indexer = newEventIndexer(server)
 	server.transport = jsonrpc.NewServer(

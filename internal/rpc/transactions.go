@@ -1,16 +1,20 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
 
 	"github.com/cometbft/cometbft/crypto/merkle"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+	"github.com/haltsafe/haltsafe/internal/search"
+	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 type (
@@ -46,7 +50,7 @@ func (s *Server) getTransaction(call *jsonrpc.Call, params transactionHashParams
 		_, detail := describePending(s.backend.Mempool.GetStatus(hash))
 		return nil, fmt.Errorf("tx (%v) not found in %s: %s", hash, found.formatHeights(), detail)
 	}
-	return found.view.describeTransactions([]int{found.index}, params.Prove)[0], nil
+	return (&transactionProver{view: found.view}).describeTransaction(found.index, params.Prove), nil
 }
 
 // searchTransactions needs no index for a query that selects one transaction or one block.
@@ -62,67 +66,120 @@ func (s *Server) searchTransactions(call *jsonrpc.Call, params searchParams) (js
 	if s.indexer != nil && filter.transactionHash == nil && (filter.transactionHeight == nil || filter.remaining != nil) {
 		return s.searchTransactionEvents(call, params, isDescending)
 	}
-	found, err := s.searchByFilter(call, filter)
+	locations, heights, err := s.searchByFilter(call, filter)
 	if err != nil {
 		return nil, err
-	}
-	var indexes []int
-	if found.view != nil {
-		if filter.remaining != nil && found.view.hasUnconfirmedEvents() {
-			return nil, fmt.Errorf("block %d: %w", found.view.Header.Height, found.view.eventsErr)
-		}
-		indexes = filter.selectTransactions(found.view)
 	}
 	if isDescending {
-		slices.Reverse(indexes)
+		slices.Reverse(locations)
 	}
-	page, err := selectPage(indexes, params.Page, params.PerPage)
+	page, err := selectPage(locations, params.Page, params.PerPage)
 	if err != nil {
 		return nil, err
 	}
-	return encodeObject(
-		member{"txs", found.view.describeTransactions(page, params.Prove)}, member{"total_count", len(indexes)},
-		member{"first_height", found.firstHeight}, member{"last_height", found.lastHeight})
+	if filter.heights.First < heights.First && isLaterAscendingPage(params.Page, isDescending) {
+		return nil, errShiftedPages
+	}
+	budget, prover := s.newSearchBudget(call), &transactionProver{}
+	defer budget.release()
+	return budget.encodePage("txs", len(page), len(locations), heights, func(position int) (json.RawMessage, error) {
+		if err := prover.selectBlock(s.blocks, page[position].Height); err != nil {
+			return nil, err
+		}
+		return cmtjson.Marshal(prover.describeTransaction(page[position].Index, params.Prove))
+	})
 }
 
-func (s *Server) searchByFilter(call *jsonrpc.Call, filter *eventFilter) (found searchResult, err error) {
+// searchByFilter returns the matches of filter in ascending order, and the heights of which it has all.
+func (s *Server) searchByFilter(call *jsonrpc.Call, filter *eventFilter) ([]store.Location, search.Range, error) {
 	switch height := filter.transactionHeight; {
 	case height != nil:
-		found.firstHeight, found.lastHeight = *height, min(*height, s.getLatestHeight())
-		if found.lastHeight < *height {
-			return found, s.checkCaughtUp()
+		heights := search.Range{First: *height, Last: min(*height, s.getLatestHeight())}
+		if heights.IsEmpty() {
+			return nil, heights, s.checkCaughtUp()
 		}
-		found.view, err = s.loadRequestedBlock((*jsonrpc.Integer)(height))
-		return found, err
+		view, err := s.loadRequestedBlock((*jsonrpc.Integer)(height))
+		if err != nil {
+			return nil, heights, err
+		}
+		locations, err := filter.listMatches(view)
+		return locations, heights, err
 	case filter.transactionHash != nil:
-		return s.searchBlocks(call, *filter.transactionHash)
+		return s.searchByHash(call, filter)
 	}
-	return found, fmt.Errorf("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w", errNoEventIndex)
+	return nil, search.Range{}, fmt.Errorf("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w",
+		errNoEventIndex)
 }
 
-func (v *blockView) describeTransactions(indexes []int, prove bool) []*coretypes.ResultTx {
-	prover := transactionProver{view: v}
-	results := make([]*coretypes.ResultTx, len(indexes))
-	for position, index := range indexes {
-		transaction := cmttypes.Tx(v.Transactions[index])
-		results[position] = &coretypes.ResultTx{
-			Hash:     transaction.Hash(),
-			Height:   v.Header.Height,
-			Index:    uint32(index),
-			TxResult: v.getResult(index),
-			Tx:       transaction,
-		}
-		if prove {
-			results[position].Proof = prover.proveTransaction(index)
+// searchByHash answers a match despite unreadable blocks, since clients look up a transaction in this way. The
+// returned heights then exclude those blocks.
+func (s *Server) searchByHash(
+	call *jsonrpc.Call, filter *eventFilter,
+) (locations []store.Location, heights search.Range, err error) {
+	if err := checkRetained(filter.heights, s.backend.Store.Base()); err != nil {
+		return nil, heights, err
+	}
+	staleErr := s.checkCaughtUp()
+	found, err := s.searchBlocks(call, *filter.transactionHash)
+	switch {
+	case err != nil || found.view == nil:
+	case s.blocks.interpreter != nil: // The built-in application gives a transaction one final result.
+		locations, err = filter.listMatches(found.view)
+	default:
+		var matchErr error
+		var visitedHeight int64
+		found = searchResult{firstHeight: filter.heights.First, lastHeight: s.getLatestHeight()}
+		err = s.visitOccurrences(call, *filter.transactionHash, &found, func(view *blockView, _ int) bool {
+			if height := view.Header.Height; visitedHeight < height && height <= min(found.lastHeight, filter.heights.Last) {
+				var matches []store.Location
+				matches, matchErr = filter.listMatches(view)
+				locations, visitedHeight = append(locations, matches...), height
+			}
+			return matchErr != nil
+		})
+		if err = cmp.Or(err, matchErr); err == nil && len(locations) == 0 {
+			if err = found.damageErr; err == nil && filter.heights.Last > found.lastHeight {
+				err = staleErr
+			}
 		}
 	}
-	return results
+	return locations, filter.heights.Intersect(search.Range{First: found.firstHeight, Last: found.lastHeight}), err
+}
+
+func (f *eventFilter) listMatches(view *blockView) (locations []store.Location, err error) {
+	if f.remaining != nil && view.hasUnconfirmedEvents() {
+		return nil, fmt.Errorf("block %d: %w", view.Header.Height, view.eventsErr)
+	}
+	for _, index := range f.selectTransactions(view) {
+		locations = append(locations, store.Location{Height: view.Header.Height, Index: index})
+	}
+	return locations, nil
 }
 
 // transactionProver builds the Merkle tree of its block once.
 type transactionProver struct {
 	view   *blockView
 	proofs []*merkle.Proof
+}
+
+func (p *transactionProver) selectBlock(blocks *blockCache, height int64) (err error) {
+	if p.view == nil || p.view.Header.Height != height {
+		p.proofs = nil
+		p.view, err = blocks.loadBlock(height)
+	}
+	return err
+}
+
+func (p *transactionProver) describeTransaction(index int, prove bool) *coretypes.ResultTx {
+	transaction := cmttypes.Tx(p.view.Transactions[index])
+	result := &coretypes.ResultTx{
+		Hash: transaction.Hash(), Height: p.view.Header.Height, Index: uint32(index), TxResult: p.view.getResult(index),
+		Tx: transaction,
+	}
+	if prove {
+		result.Proof = p.proveTransaction(index)
+	}
+	return result
 }
 
 func (p *transactionProver) proveTransaction(index int) cmttypes.TxProof {

@@ -27,7 +27,7 @@ import (
 )
 
 // FormatVersion belongs in the identity of the database, so that a change of the format rebuilds it.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // Kind is what a query searches.
 type Kind byte

@@ -35,12 +35,12 @@ type filter struct {
 
 // Compile translates the result of CometBFT's parser.
 func Compile(kind Kind, conditions syntax.Query) (*Query, error) {
-	query := &Query{Heights: Range{1, maxInteger}}
 	heightKey, trimValue := cmttypes.TxHeightKey, bytes.TrimSpace
 	if kind == Blocks {
 		// CometBFT trims only the values of transactions.
 		heightKey, trimValue = cmttypes.BlockHeightKey, func(value []byte) []byte { return value }
 	}
+	query := &Query{Heights: GetHeights(heightKey, conditions)}
 	// One value must satisfy all comparisons of its attribute.
 	intervals := map[string]*interval{}
 	for _, condition := range conditions {
@@ -58,7 +58,6 @@ func Compile(kind Kind, conditions syntax.Query) (*Query, error) {
 		case condition.Op == syntax.TContains || condition.Arg.Number() == nil:
 			return nil, fmt.Errorf("condition %q must compare %s with a number", condition, name)
 		case isHeight:
-			query.Heights = query.Heights.Intersect(bound{condition.Op, condition.Arg.Number()}.getIntegers())
 		default:
 			if intervals[name] == nil {
 				created := &interval{integers: Range{-maxInteger, maxInteger}}
@@ -73,6 +72,18 @@ func Compile(kind Kind, conditions syntax.Query) (*Query, error) {
 		query.filters = []filter{{term: hashTerm(kind, "")}}
 	}
 	return query, nil
+}
+
+// GetHeights returns the heights that satisfy every comparison of heightKey with a number.
+func GetHeights(heightKey string, conditions syntax.Query) Range {
+	heights := Range{1, maxInteger}
+	for _, condition := range conditions {
+		if condition.Tag == heightKey && condition.Op != syntax.TExists && condition.Op != syntax.TContains &&
+			condition.Arg.Number() != nil {
+			heights = heights.Intersect(bound{condition.Op, condition.Arg.Number()}.getIntegers())
+		}
+	}
+	return heights
 }
 
 // bound is a comparison with limit.

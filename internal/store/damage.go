@@ -130,6 +130,11 @@ func (s *Store) Repair(before *chain.State, entries []Entry) error {
 		}
 		item := newRepairSegment(sequence, firstHeight, lastHeight)
 		content := Checkpoint{State: before}.encodeRecord(segmentFormatVersion, 0, nil)
+		var blockBytes int
+		for _, entry := range entries {
+			blockBytes += len(entry.Encoded)
+		}
+		content = slices.Grow(content, blockBytes+blockBytes/8) // The commit records are usually much smaller.
 		for _, entry := range entries {
 			reference := blockReference{height: entry.State.Height, id: entry.State.LastBlockID,
 				offset: int64(len(content))}

@@ -16,7 +16,7 @@ var ErrUnconfirmedEvents = errors.New("events are withheld until they are confir
 // EventStatus says how far the events of an Entry can be trusted. The zero value is for confirmed events.
 type EventStatus struct {
 	IsUnconfirmed bool
-	// Source is the ID of the only peer that has reported the events, or empty if none has.
+	// Source is the ID of the peer whose events the entry has, or empty if none has reported any.
 	Source []byte
 }
 
@@ -30,16 +30,22 @@ func (s *Store) LoadResultsWithStatus(height int64) (*abci.ResponseFinalizeBlock
 	return results, EventStatus{commit.GetHasUnconfirmedEvents(), commit.GetEventSource()}, err
 }
 
-// LoadConfirmedResults returns the results of height, without their events if those are unconfirmed.
+// LoadConfirmedResults returns the results of height, without their events and texts if those are unconfirmed.
 func (s *Store) LoadConfirmedResults(height int64) (results *abci.ResponseFinalizeBlock, lacksEvents bool, err error) {
 	results, status, err := s.LoadResultsWithStatus(height)
 	if err == nil && status.IsUnconfirmed {
 		results.Events = nil
 		for _, result := range results.TxResults {
-			result.Events = nil
+			result.Events, result.Log, result.Info, result.Codespace = nil, "", "", ""
 		}
 	}
 	return results, status.IsUnconfirmed, err
+}
+
+// MayHavePeerEvents reports whether the events of height may be a peer's, with the index flags of that peer.
+func (s *Store) MayHavePeerEvents(height int64) (bool, error) {
+	commit, err := s.readCommitRecord(height)
+	return err == nil && (commit.source.isRepair || len(commit.GetEventSource()) > 0), err
 }
 
 // ListUnconfirmedEvents returns the heights with unconfirmed events, in ascending order. After Open, they are found as

@@ -60,7 +60,7 @@ func TestArchiveLookupReadsNoSegmentIndex(t *testing.T) {
 	names, err := disk.List(poolDirectory)
 	require.NoError(t, err)
 	require.Empty(t, names)
-	_, err = target.FindTransactions(entries[39].TransactionHashes[0])
+	_, err = target.FindTransactionsFrom(entries[39].TransactionHashes[0], 0)
 	require.ErrorIs(t, err, store.ErrDamaged)
 	require.NoError(t, target.Repair(entries[38].State, entries[39:41]))
 	entries.requireContent(t, target)
@@ -68,7 +68,7 @@ func TestArchiveLookupReadsNoSegmentIndex(t *testing.T) {
 	entries.requireContent(t, target)
 
 	openedCount.Store(0)
-	locations, err := target.FindTransactions(entries[2].TransactionHashes[0])
+	locations, err := target.FindTransactionsFrom(entries[2].TransactionHashes[0], 0)
 	require.NoError(t, err)
 	require.Equal(t, []store.Location{{Height: 2}, {Height: 5, Index: 20}}, locations)
 	nonceHash, _ := transaction.HashNonce(entries[2].Block.Transactions[0])
@@ -113,7 +113,7 @@ func BenchmarkArchiveLookup(b *testing.B) {
 		var durations []time.Duration
 		for index := range lookupCount {
 			startTime := time.Now()
-			locations, err := target.FindTransactions(entries[10+7*index].TransactionHashes[3])
+			locations, err := target.FindTransactionsFrom(entries[10+7*index].TransactionHashes[3], 0)
 			durations = append(durations, time.Since(startTime))
 			require.NoError(b, err)
 			require.Len(b, locations, 1)

@@ -34,27 +34,32 @@ type Location struct {
 	Index  int
 }
 
-// FindTransactions returns every occurrence of the transaction with hash in the retained blocks, oldest first.
-// With a Damage error, it returns those in the blocks that could be read, which include all above that Damage.
-func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
-	return s.FindTransactionsFrom(hash, 0)
+// FindTransactionsFrom returns the occurrences of the transaction with hash in the retained blocks, oldest first.
+// It need not search the blocks below firstHeight. With a Damage error, it returns those in the blocks that could be
+// read, which include all above that Damage.
+func (s *Store) FindTransactionsFrom(hash chain.Hash, firstHeight int64) (locations []Location, err error) {
+	err = s.VisitTransactions(hash, firstHeight, func(location Location) (bool, error) {
+		locations = append(locations, location)
+		return false, nil
+	})
+	return locations, err
 }
 
-// FindTransactionsFrom is FindTransactions, but need not search the blocks below firstHeight.
-func (s *Store) FindTransactionsFrom(hash chain.Hash, firstHeight int64) ([]Location, error) {
-	var locations []Location
-	err := s.visitCandidateHeights(hash, firstHeight, func(height int64) (bool, error) {
+// VisitTransactions is FindTransactionsFrom with a callback. It reads no further block once visit returns true or an
+// error, and then returns only that error.
+func (s *Store) VisitTransactions(hash chain.Hash, firstHeight int64, visit func(Location) (bool, error)) error {
+	return s.visitCandidateHeights(hash, firstHeight, func(height int64) (bool, error) {
 		positions, err := s.loadPositions(height)
 		if err != nil {
 			return false, err
 		}
-		for _, index := range positions.listIndexes(hash) {
-			locations = append(locations, Location{height, index})
+		for _, index := range slices.Backward(positions.listIndexes(hash)) {
+			if done, err := visit(Location{height, index}); done || err != nil {
+				return done, err
+			}
 		}
 		return false, nil
 	})
-	slices.Reverse(locations)
-	return locations, err
 }
 
 // FindLastNonceUse returns the highest retained height that has a transaction with the transaction.HashNonce nonceHash
@@ -122,7 +127,7 @@ func (s *Store) listRetainedSegments(firstHeight int64) (retained, repairs []*se
 	return slices.DeleteFunc(slices.Concat(s.segments, s.repairs), isPruned), slices.Clone(s.repairs)
 }
 
-// visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns
+// visitCandidateHeights visits the retained heights that may hold hash, oldest first, until visit returns
 // true. If it never does, and some heights could not be searched, the result is the highest such Damage.
 func (s *Store) visitCandidateHeights(
 	hash chain.Hash, firstHeight int64, visit func(height int64) (bool, error),
@@ -137,7 +142,7 @@ func (s *Store) visitCandidateHeights(
 		heights = append(heights, candidates...)
 	}
 	slices.Sort(heights)
-	for _, height := range slices.Backward(slices.Compact(heights)) {
+	for _, height := range slices.Compact(heights) {
 		done, err := visit(height)
 		if done || isReadFailure(err) {
 			return err

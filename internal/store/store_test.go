@@ -101,7 +101,7 @@ func (h history) requireContent(t testing.TB, source *store.Store) {
 		foundHeight, err := source.FindBlock(expected.Block.Hash())
 		require.NoError(t, err)
 		require.Equal(t, height, foundHeight)
-		locations, err := source.FindTransactions(expected.TransactionHashes[7])
+		locations, err := source.FindTransactionsFrom(expected.TransactionHashes[7], 0)
 		require.NoError(t, err)
 		require.Equal(t, []store.Location{{Height: height, Index: 7}}, locations)
 	}
@@ -177,13 +177,13 @@ func TestFindEveryOccurrenceOfTransaction(t *testing.T) {
 	entries, source := newHistory(t, 8), openStore(t, vfs.NewMem())
 	entries.commitThrough(t, source, 8)
 	repeated := entries[2].TransactionHashes[0]
-	locations, err := source.FindTransactions(repeated)
+	locations, err := source.FindTransactionsFrom(repeated, 0)
 	require.NoError(t, err)
 	require.Equal(t, []store.Location{{Height: 2, Index: 0}, {Height: 5, Index: 20}}, locations)
 
 	sameIndexEntry := repeated
 	sameIndexEntry[31] ^= 1
-	locations, err = source.FindTransactions(sameIndexEntry)
+	locations, err = source.FindTransactionsFrom(sameIndexEntry, 0)
 	require.NoError(t, err)
 	require.Empty(t, locations)
 	_, err = source.FindBlock(repeated)
@@ -241,7 +241,7 @@ func TestPruneBoundsDiskUseWhileReadersRun(t *testing.T) {
 			height := target.Base()
 			_, _, blockErr := target.LoadBlock(height)
 			_, stateErr := target.LoadState(height)
-			_, findErr := target.FindTransactions(entries[height].TransactionHashes[1])
+			_, findErr := target.FindTransactionsFrom(entries[height].TransactionHashes[1], 0)
 			for _, err := range []error{blockErr, stateErr, findErr} {
 				if err != nil {
 					assert.ErrorIs(t, err, store.ErrNotFound)
@@ -260,7 +260,7 @@ func TestPruneBoundsDiskUseWhileReadersRun(t *testing.T) {
 	entries.requireContent(t, target)
 	_, _, err := target.LoadBlock(70)
 	require.ErrorIs(t, err, store.ErrPruned)
-	locations, err := target.FindTransactions(entries[70].TransactionHashes[1])
+	locations, err := target.FindTransactionsFrom(entries[70].TransactionHashes[1], 0)
 	require.NoError(t, err)
 	require.Empty(t, locations)
 }
@@ -391,7 +391,7 @@ func FuzzOpen(f *testing.F) {
 		for height := range int64(4) {
 			_, _, _ = opened.LoadBlock(height)
 			_, _ = opened.LoadState(height)
-			_, _ = opened.FindTransactions(sha256.Sum256(entries[1].Block.Transactions[height]))
+			_, _ = opened.FindTransactionsFrom(sha256.Sum256(entries[1].Block.Transactions[height]), 0)
 		}
 		require.NoError(t, opened.Close())
 	})
@@ -409,7 +409,7 @@ func BenchmarkFindUnknownTransaction(b *testing.B) {
 		entries.commitThrough(b, opened, blockCount)
 		b.Run(fmt.Sprintf("segments=%d", opened.CountSegments()), func(b *testing.B) {
 			for b.Loop() {
-				_, err := opened.FindTransactions([32]byte{1})
+				_, err := opened.FindTransactionsFrom([32]byte{1}, 0)
 				require.ErrorIs(b, err, store.ErrNotFound)
 			}
 		})

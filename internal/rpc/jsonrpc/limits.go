@@ -70,22 +70,27 @@ func (r *reservation) grow(size int) error {
 	return nil
 }
 
-// addResult leaves half of MaxBufferedBytes to other clients, unless a single result needs more.
-func (r *reservation) addResult(size int) error {
+// addResult leaves half of MaxBufferedBytes to other clients, unless a single result needs more. On success, the
+// result replaces reservedBytes.
+func (r *reservation) addResult(size, reservedBytes int) error {
 	if limit := r.server.limits.MaxBufferedBytes / 2; r.resultBytes > 0 && r.resultBytes+size > limit {
 		return NewServerError("the results of this batch exceed %d bytes; send fewer requests in one batch", limit)
 	}
-	if err := r.grow(size); err != nil {
+	if size < reservedBytes {
+		r.shrink(reservedBytes - size)
+	} else if err := r.grow(size - reservedBytes); err != nil {
 		return err
 	}
 	r.resultBytes += size
 	return nil
 }
 
-func (r *reservation) release() {
-	r.server.bufferedBytes.Add(-r.size)
-	r.size = 0
+func (r *reservation) shrink(size int) {
+	r.server.bufferedBytes.Add(-int64(size))
+	r.size -= int64(size)
 }
+
+func (r *reservation) release() { r.shrink(int(r.size)) }
 
 // readMessage charges memory as the bytes arrive, so a declared length alone reserves nothing.
 func (s *Server) readMessage(reader io.Reader, memory *reservation) ([]byte, error) {

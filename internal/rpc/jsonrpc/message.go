@@ -75,8 +75,21 @@ type Call struct {
 
 	server    *Server
 	hasWorker bool
+	memory    *reservation
+	// reservedBytes is the part of memory that Reserve has taken.
+	reservedBytes int
 	// startNextMessage, if set, lets the connection's next message run.
 	startNextMessage func()
+}
+
+// Reserve charges size bytes to MaxBufferedBytes until the method returns. A method must reserve whatever it holds
+// without a worker, since only the workers bound other memory. It may be called within Wait.
+func (c *Call) Reserve(size int) error {
+	err := c.memory.grow(size)
+	if err == nil {
+		c.reservedBytes += size
+	}
+	return err
 }
 
 // Wait runs the blocking function wait without occupying a worker or delaying the connection's
@@ -210,6 +223,8 @@ func (s *Server) execute(
 	}
 	defer call.releaseWorker()
 	defer s.recoverPanic(name, &err)
+	call.memory = memory
+	defer func() { memory.shrink(call.reservedBytes) }()
 	value, err := method.invoke(call, decodeParams)
 	if err != nil {
 		return nil, err
@@ -219,9 +234,10 @@ func (s *Server) execute(
 	} else if result, err = cmtjson.Marshal(value); err != nil {
 		return nil, fmt.Errorf("encode result of %s: %w", name, err)
 	}
-	if err := memory.addResult(len(result)); err != nil {
+	if err := memory.addResult(len(result), call.reservedBytes); err != nil {
 		return nil, err
 	}
+	call.reservedBytes = 0
 	return result, nil
 }
 
