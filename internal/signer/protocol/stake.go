@@ -31,7 +31,7 @@ func (s *KeyStatus) IsInactive(signedHeights SignedHeights) bool {
 
 // IsInService reports whether the key is expected to sign here, so that its fence is a fault.
 func (s *KeyStatus) IsInService(signedHeights SignedHeights) bool {
-	isUnused := !s.Key.Stock && s.NodeCount == 0 && s.HighWaterMark.Height == 0 && s.State >= StateIntact
+	isUnused := !s.Key.Stock && s.NodeCount == 0 && s.HighWaterMark.Height == 0 && s.State >= StateIntact && s.Power == 0
 	return !isUnused && !s.HasMoved() && !s.IsStopPlanned && !s.AwaitsStake(signedHeights) && !s.IsInactive(signedHeights)
 }
 

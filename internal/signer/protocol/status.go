@@ -75,6 +75,20 @@ type NodeProgress struct {
 	Connection uint64 `json:"-"`
 	// Height is that of the node's last request or report to this replica.
 	Height int64 `json:"height"`
+	// Timeliness is nil if the node has requested no precommit from this replica, and from release 0.4.0.
+	Timeliness *Timeliness `json:"timeliness,omitempty"`
+}
+
+// TimelinessWindow is the number of heights that a Timeliness covers at most.
+const TimelinessWindow = 16
+
+// Timeliness says at which of a key's latest heights one node has requested the precommit for the block in time.
+type Timeliness struct {
+	// TimelyCount counts the consecutive heights up to the latest, and LateCount all with a late request or none.
+	TimelyCount int `json:"timely_count"`
+	LateCount   int `json:"late_count,omitempty"`
+	// BlockIntervalMs is the median time between the key's latest precommits, or zero if that is unknown.
+	BlockIntervalMs int64 `json:"interval_ms,omitempty"`
 }
 
 // KeyStatus is one replica's state of one key.

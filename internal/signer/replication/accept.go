@@ -71,6 +71,7 @@ func (r *Replica) handleRequest(node *subscription, voteRequest *protocol.VoteRe
 		return
 	}
 	node.key.misses.noteRequest(request.Message)
+	node.progress.history.observeRequest(r.now, request.Message, &node.key.misses.times)
 	if node.isNode && !node.isStandby {
 		r.notePrimaryRequest(node.key, min(request.Height, node.key.chain.GetProvenHeight()+1))
 	}
@@ -122,6 +123,7 @@ func (r *Replica) processRequest(request *request) {
 func (r *Replica) logVote(key *keyState, entry *safety.Entry, effects safety.Effects) {
 	key.policy.noteAccepted(key, entry)
 	key.misses.noteRequest(entry.Message)
+	key.misses.times.observeEntry(r.now, entry.Message)
 	r.pending.addVote(key, entry)
 	r.applyEffects(key, effects)
 	key.trustError = nil

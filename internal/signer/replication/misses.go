@@ -29,6 +29,7 @@ type missCounter struct {
 	// proposal is the key's latest. proposalCause is MissUnknown once its round has ended.
 	proposal      chain.Position
 	proposalCause protocol.MissCause
+	times         precommitTimes
 }
 
 // noteRequest records that a node has asked this replica or a peer for message.

@@ -18,6 +18,7 @@ const (
 type requestProgress struct {
 	height       int64
 	advanceCount int
+	history      requestHistory
 }
 
 func (p *requestProgress) observeRequest(height int64) {

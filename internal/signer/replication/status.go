@@ -45,7 +45,10 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	status.Missed, status.NodeState = slices.Clone(key.missed), key.getNodeState(r.config.WallOrigin.Add(now))
 	for _, node := range key.nodes {
 		if node.isNode || key.Stock {
-			status.Nodes = append(status.Nodes, protocol.NodeProgress{Connection: uint64(node.connection), Height: node.height})
+			status.Nodes = append(status.Nodes, protocol.NodeProgress{
+				Connection: uint64(node.connection), Height: node.height,
+				Timeliness: node.progress.history.summarizeRequests(&key.misses.times),
+			})
 		}
 	}
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
