@@ -3,13 +3,11 @@ package admin
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -18,7 +16,7 @@ import (
 // with the same name, so it counts while it is connected, and is listed in omitted otherwise.
 func (a *Admin) ListNodes(ctx context.Context, keys []registry.Key) (nodes, omitted []NodeSpec) {
 	contents := a.GetRegistry()
-	names, latest := contents.ListNodeNames(), listLatestNodeNames(contents)
+	names, latest := contents.ListNodeNames(), contents.ListLatestNodeNames()
 	listLinks := a.newLinkLister(ctx, contents)
 	for _, key := range keys {
 		for _, name := range names[key.ID()] {
@@ -33,25 +31,10 @@ func (a *Admin) ListNodes(ctx context.Context, keys []registry.Key) (nodes, omit
 	return nodes, omitted
 }
 
-// listLatestNodeNames is ListNodeNames for the latest unrevoked credentials of each name.
-func listLatestNodeNames(contents *registry.Registry) map[protocol.KeyID][]string {
-	latest, sequences := *contents, map[string]uint64{}
-	for _, credential := range latest.Credentials {
-		if !credential.Revoked && credential.Role == pki.RoleNode {
-			sequences[credential.Name] = max(sequences[credential.Name], credential.Sequence)
-		}
-	}
-	latest.Credentials = maps.Clone(latest.Credentials)
-	maps.DeleteFunc(latest.Credentials, func(_ string, credential registry.Credential) bool {
-		return credential.Sequence < sequences[credential.Name]
-	})
-	return latest.ListNodeNames()
-}
-
 // ListNodeKeys returns the names of the keys of the node's latest unrevoked credentials, except removed keys.
 func (a *Admin) ListNodeKeys(node string) (names []string) {
 	contents := a.GetRegistry()
-	latest := listLatestNodeNames(contents)
+	latest := contents.ListLatestNodeNames()
 	for _, key := range contents.ListKeys() {
 		if slices.Contains(latest[key.ID()], node) {
 			names = append(names, key.Name)
@@ -98,7 +81,7 @@ func (a *Admin) listRetainedKeys(
 	ctx context.Context, nodes []nodeKeys, sourceSubjects map[string][]pki.Subject,
 ) (retained []NodeSpec, err error) {
 	contents := a.GetRegistry()
-	latest, byName := listLatestNodeNames(contents), map[string]nodeKeys{}
+	latest, byName := contents.ListLatestNodeNames(), map[string]nodeKeys{}
 	for _, node := range nodes {
 		byName[node.name] = node
 	}

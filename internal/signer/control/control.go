@@ -137,6 +137,9 @@ type Latency struct {
 	Count  int           `json:"count"`
 	Median time.Duration `json:"p50_ns"`
 	P99    time.Duration `json:"p99_ns"`
+	// Recent is the upper quartile of the last few durations, which follows a change within seconds. Release 0.4.0
+	// reports none.
+	Recent time.Duration `json:"recent_ns,omitempty"`
 }
 
 // Link is an open connection to a replica or from a node.

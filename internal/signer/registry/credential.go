@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -86,4 +87,19 @@ func (r *Registry) ListNodeNames() map[protocol.KeyID][]string {
 		names[id] = slices.Compact(names[id])
 	}
 	return names
+}
+
+// ListLatestNodeNames is ListNodeNames for the latest unrevoked credentials of each name.
+func (r *Registry) ListLatestNodeNames() map[protocol.KeyID][]string {
+	latest, sequences := *r, map[string]uint64{}
+	for _, credential := range latest.Credentials {
+		if !credential.Revoked && credential.Role == pki.RoleNode {
+			sequences[credential.Name] = max(sequences[credential.Name], credential.Sequence)
+		}
+	}
+	latest.Credentials = maps.Clone(latest.Credentials)
+	maps.DeleteFunc(latest.Credentials, func(_ string, credential Credential) bool {
+		return credential.Sequence < sequences[credential.Name]
+	})
+	return latest.ListNodeNames()
 }
