@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +36,8 @@ var (
 	replicaNames = []string{"a", "b", "w"}
 	// operatorNodes use the key "validator". The node "outsider" has the rest of the power.
 	operatorNodes = []string{"primary", "standby"}
+	// A replica, a Haltsafe node and a CometBFT node log this once their servers run.
+	startedPattern = regexp.MustCompile(`signer started|node started|Started node`)
 )
 
 // process is a node or a replica, which runs while kill is set.
@@ -114,7 +117,27 @@ func (d *deployment) requireFailure(script, expected string) {
 	require.Contains(d.t, strings.TrimPrefix(err.Error(), script), expected)
 }
 
+// start returns once each of the processes accepts requests.
 func (d *deployment) start(names ...string) {
+	d.t.Helper()
+	d.startWithoutWaiting(names...)
+	for _, name := range names {
+		// The numbers in the names of the logs have no fixed width.
+		paths, err := filepath.Glob(d.Join("logs", "*[0-9]-"+formatLogName(name)))
+		require.NoError(d.t, err)
+		latestPath := slices.MaxFunc(paths, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+		shell.WaitUntil(d.t, name+" accepts requests", func() bool {
+			log, err := os.ReadFile(latestPath)
+			require.NoError(d.t, err)
+			return startedPattern.Match(log)
+		})
+	}
+}
+
+func formatLogName(processName string) string { return strings.ReplaceAll(processName, "/", "-") }
+
+// startWithoutWaiting is start for processes that may fail to start, or whose start the next step must overlap.
+func (d *deployment) startWithoutWaiting(names ...string) {
 	for _, name := range names {
 		process := d.processes[name]
 		replicaCommand := "haltsafe signer start --metrics-listen " + process.host + ":26690 --home "
@@ -124,7 +147,7 @@ func (d *deployment) start(names ...string) {
 			replicaCommand = cmp.Or(d.releasedRecorder, testBinary) + " " + recordingReplicaArgument + " "
 		}
 		if process.kill == nil {
-			process.kill = d.Start(strings.ReplaceAll(name, "/", "-"), cmp.Or(process.commandLine, replicaCommand+process.home))
+			process.kill = d.Start(formatLogName(name), cmp.Or(process.commandLine, replicaCommand+process.home))
 		}
 	}
 }

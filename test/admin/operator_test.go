@@ -41,7 +41,7 @@ var (
 func (d *deployment) followStatus(cluster string, reviveReplica func(name string)) {
 	d.t.Helper()
 	if reviveReplica == nil {
-		reviveReplica = func(name string) { d.start(name) }
+		reviveReplica = func(name string) { d.startWithoutWaiting(name) }
 	}
 	hasPrecommit, getHaltedHeight := d.watchPrecommits(), d.watchHalt()
 	problemTimes, timer := map[admin.Problem]time.Time{}, d.startRepairTimer()
@@ -172,11 +172,11 @@ func (d *deployment) applyRemedy(cluster string, problem admin.Problem, reviveRe
 		reviveReplica(cluster + "/" + replicaPattern.FindStringSubmatch(problem.Summary)[1])
 	case strings.HasPrefix(remedy, "Restart the node"):
 		d.stop(nodes...)
-		d.start(nodes...)
+		d.startWithoutWaiting(nodes...)
 	case strings.Contains(remedy, "with a current credential"):
 		d.tryLogged("haltsafe signer credential issue primary standby --key validator --node-home 'nodes/{name}' --home " +
 			cluster + "/admin")
-		d.start(nodes...)
+		d.startWithoutWaiting(nodes...)
 	case strings.HasPrefix(remedy, "Start the node"), strings.HasPrefix(remedy, "Check that the node runs"):
 		for _, name := range nodes {
 			// CometBFT exits if no signer connects at its start.
@@ -184,7 +184,7 @@ func (d *deployment) applyRemedy(cluster string, problem admin.Problem, reviveRe
 				d.stop(name)
 			}
 		}
-		d.start(nodes...)
+		d.startWithoutWaiting(nodes...)
 	default:
 		return
 	}

@@ -71,7 +71,7 @@ func (r *randomRun) runEpisode() {
 	case 1:
 		r.saveReplicas()
 	case 2:
-		r.start(operatorNodes...)
+		r.startWithoutWaiting(operatorNodes...)
 	case 3:
 		r.recoverKey()
 	}
@@ -110,7 +110,7 @@ func (r *randomRun) applyFault() {
 		r.stop(victims...)
 	case "restart":
 		r.stop(victims...)
-		r.start(victims...)
+		r.startWithoutWaiting(victims...)
 	case "restore":
 		r.restoreReplicas(victims)
 	case "move":
@@ -127,11 +127,11 @@ func (r *randomRun) applyFault() {
 		r.stop(node)
 	case "restart node":
 		r.stop(node)
-		r.start(node)
+		r.startWithoutWaiting(node)
 	case "wipe node":
 		r.stop(node)
 		r.runf("find nodes/%s/data -mindepth 1 ! -name priv_validator_state.json -delete", node)
-		r.start(node)
+		r.startWithoutWaiting(node)
 	case "rotate":
 		r.runInterrupted("haltsafe signer credential rotate " + r.choose(replica, "admin") + home)
 	case "reissue":
@@ -179,7 +179,7 @@ func (r *randomRun) restoreReplicas(names []string) {
 			r.hasSilentRollback = r.hasSilentRollback || strings.Contains(script, "POSITION")
 		}
 	}
-	r.start(names...)
+	r.startWithoutWaiting(names...)
 }
 
 func (r *randomRun) moveReplicas(names []string) {
@@ -189,7 +189,7 @@ func (r *randomRun) moveReplicas(names []string) {
 		r.processes[name].home += "-moved"
 		r.movedLogs[name] = true
 	}
-	r.start(names...)
+	r.startWithoutWaiting(names...)
 }
 
 func (r *randomRun) tryReplacement(name string, movesAddress bool) {
@@ -211,7 +211,7 @@ func (r *randomRun) reviveReplica(name string) {
 	case r.getStatus(r.cluster).HasAnswer():
 		r.answerTime = time.Now()
 	case time.Since(r.answerTime) > recoveryDelay:
-		r.start(operatorNodes...)
+		r.startWithoutWaiting(operatorNodes...)
 		r.recoverKey()
 		r.recoveryTargets[r.formerCluster] = r.cluster
 		return
@@ -220,7 +220,7 @@ func (r *randomRun) reviveReplica(name string) {
 		r.tryReplacement(name, false)
 	}
 	if !r.isLost[name] {
-		r.start(name)
+		r.startWithoutWaiting(name)
 	}
 }
 
@@ -234,7 +234,7 @@ func (r *randomRun) migrateKey() {
 	})
 	r.logf("restart %v during the migration", victims)
 	r.stop(victims...)
-	r.start(victims...)
+	r.startWithoutWaiting(victims...)
 	r.completeMove(target, script)
 }
 
@@ -262,7 +262,7 @@ func (r *randomRun) exportKey() {
 		r.runf("rm -r %s/data", r.processes[name].home)
 		r.lostLogs[name] = true
 	}
-	r.start(victims...)
+	r.startWithoutWaiting(victims...)
 	shell.WaitUntil(r.t, "the export is repeated", func() bool { return r.tryLogged(script) })
 	var mark chain.Position
 	_, err := fmt.Sscan(r.Run("jq -r '.height, .round, .step' state.json"), &mark.Height, &mark.Round, &mark.Step)
