@@ -6,10 +6,11 @@ groups:
     rules:
       - record: cluster:haltsafe_signer_no_majority
         expr: avg by (cluster) (up{job="haltsafe-signer"}) <= 0.5
-      # One series for each key that has signed or has a node, and is still in a cluster that has its majority.
+      # One series for each key that has signed, or has a node or voting power, and is still in a cluster that has its majority.
       - record: key:haltsafe_signer_in_service
         expr: >
-          max by (cluster, chain_id, key) (haltsafe_signer_key_mark_height + haltsafe_signer_key_nodes) > 0
+          (max by (cluster, chain_id, key) (haltsafe_signer_key_mark_height + haltsafe_signer_key_nodes) > 0
+          or avg by (cluster, chain_id, key) (haltsafe_signer_key_in_service) > 0.5)
           unless on (cluster, key) haltsafe_signer_key_stop_planned == 1
           unless on (cluster, key) avg by (cluster, key) (haltsafe_signer_key_moved) > 0.5
           unless on (cluster, key) (haltsafe_signer_key_inactive == 1 unless on (cluster, key) haltsafe_signer_key_nodes > 0)
@@ -150,9 +151,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes are not connected. Their keys sign through another node."
+      # A replica that starts reports 0 until a node repeats its list, so the last hour's maximum over all replicas counts.
+      - record: key:haltsafe_signer_last_missed_height
+        expr: max by (cluster, chain_id, key) (max_over_time(haltsafe_signer_key_last_missed_height[60m]))
       - alert: SignerKeysMissedBlocks
         expr: >
-          count by (cluster, chain_id) (max by (cluster, chain_id, key) (delta(haltsafe_signer_key_last_missed_height[5m])) > 0
+          count by (cluster, chain_id) (delta(key:haltsafe_signer_last_missed_height[5m]) > 0
           and key:haltsafe_signer_can_sign
           and on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0
           unless key:haltsafe_signer_sees_no_block)
@@ -166,7 +170,7 @@ groups:
           increase(haltsafe_signer_key_lost_proposals_total[15m])) > 0
           and key:haltsafe_signer_can_sign
           unless key:haltsafe_signer_sees_no_block
-          unless on (cluster, key) delta(haltsafe_signer_key_last_missed_height[15m]) > 0)
+          unless on (cluster, key) delta(key:haltsafe_signer_last_missed_height[15m]) > 0)
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -53,6 +53,7 @@ func diagnoseProblems(status Status) []Problem {
 	for index := range status.Replicas {
 		problems = append(problems, diagnoseReplica(status, index)...)
 	}
+	problems = append(problems, status.diagnoseSlowMajorities()...)
 	if status.unlistedKeyCount > 0 {
 		problems = append(problems, Problem{
 			Severity: SeverityWarning, Remedy: "Check the route to a key-holding replica, and that this home is writable.",
@@ -227,10 +228,10 @@ func diagnoseKey(key KeyReport) []Problem {
 				", which has not heard both peers since its log was lost",
 		})
 	}
-	if !key.Stock && key.Signing && len(key.laggingReplicas) == 0 && slices.ContainsFunc(key.Nodes, NodeReport.isBehind) {
+	if key.Signing && len(key.laggingReplicas) == 0 && slices.ContainsFunc(key.Nodes, NodeReport.isBehind) {
 		problems = append(problems, Problem{
 			Severity: SeverityNotice, Summary: "one of its nodes is behind, and could not take over", isExternal: true,
-			Remedy: "Find it under `nodes` with --json, and check its peers with `haltsafe node status`.",
+			Remedy: "Find it under `nodes` with --json, and check its peers and its disk.",
 		})
 	}
 	if len(key.laggingReplicas) > 0 {
@@ -277,7 +278,7 @@ func diagnoseFences(key KeyReport) (problems []Problem) {
 // diagnoseNodes returns a problem without a summary if the key's nodes and chain are healthy.
 func diagnoseNodes(key KeyReport) Problem {
 	problem := Problem{Severity: SeverityCritical, isExternal: true}
-	if key.HighWaterMark.Height == 0 {
+	if !key.isDue() {
 		problem.Severity = SeverityNotice
 	}
 	switch {
@@ -347,7 +348,8 @@ func diagnoseAbsentNodes(keys []KeyReport) []Problem {
 	names = slices.Compact(names)
 	return []Problem{{
 		Severity: SeverityNotice, Summary: describeNames("node", names) + ": not connected", isExternal: true,
-		Remedy: "Start each node. If it is gone for good, run `haltsafe signer credential revoke` with its name.",
+		Remedy: "Start each node, and give it its latest credential file, without which it serves only some of its keys. " +
+			"If it is gone for good, run `haltsafe signer credential revoke` with its name.",
 	}}
 }
 

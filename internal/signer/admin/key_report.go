@@ -60,7 +60,7 @@ type KeyReport struct {
 	Refusal string `json:"refusal,omitempty"`
 	// Nodes are connected to a key holder that has answered.
 	Nodes []NodeReport `json:"nodes,omitempty"`
-	// AbsentNodes have a credential for the key, and no connection.
+	// AbsentNodes have a credential for the key, and no connection that serves it.
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
 
 	// hasKeyHolder means that a key-holding replica has answered.
@@ -69,6 +69,12 @@ type KeyReport struct {
 	liveMemberCounts [protocol.MaxReplicas]int
 	// signatureAge is the time since the key's last signature, or since the latest start of a replica if that is less.
 	signatureAge time.Duration
+	// blockInterval is the one that the key holders have measured, or zero.
+	blockInterval time.Duration
+	// hasPower means that the key is a validator at the last height that a replica has verified.
+	hasPower bool
+	// isInElection means that a stock key's fence ends by itself, and needs its command only if the chain halts.
+	isInElection bool
 	// hasPendingClaim means that the claim of a migration is signed, and can still commit.
 	hasPendingClaim bool
 	awaitsStake     bool
@@ -117,6 +123,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 			report.State, report.awaitingReplicas = protocol.StateRestored, append(report.awaitingReplicas, member.Name)
 		}
 		report.liveMemberCounts[status.Replica.Index] = status.LiveMembers
+		report.hasPower = report.hasPower || status.Power > 0 || status.Lease.View.HasBlocks && status.Lease.View.IsValidator
 		report.StopHeight = max(report.StopHeight, status.StopHeight)
 		report.LockWait = cmp.Or(report.LockWait, status.LockWait)
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)

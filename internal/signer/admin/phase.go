@@ -40,7 +40,8 @@ func decidePhase(key KeyReport) Phase {
 		{PhaseUnknown, key.mayHaveUnseenNode},
 		// A key that is no validator cannot make a claim, so its fence is no fault.
 		{PhaseUnstaked, key.awaitsStake && key.NodeCount > 0 && key.Refusal == ""},
-		{PhaseUnused, key.isSpare && !key.Stock || key.CanSign && key.NodeCount == 0 && key.HighWaterMark.Height == 0},
+		{PhaseDisconnected, key.hasPower && key.isSpare},
+		{PhaseUnused, key.isSpare && !key.Stock || key.CanSign && key.NodeCount == 0 && !key.isDue()},
 		{PhaseInactive, key.isInactive},
 		// The replicas, then the nodes, then the chain.
 		{PhaseFenced, !key.CanSign},
@@ -81,11 +82,14 @@ func (r KeyReport) isFailing() bool {
 	case PhaseRefused, PhaseFenced, PhaseDisconnected, PhaseBelowMark, PhaseVoteMissing:
 		return true
 	case PhaseIsolated, PhaseIdle:
-		return r.HighWaterMark.Height > 0
+		return r.isDue()
 	default:
 		return false
 	}
 }
+
+// isDue reports whether a chain may count the key's missed blocks: it has signed before, or has voting power.
+func (r KeyReport) isDue() bool { return r.HighWaterMark.Height > 0 || r.hasPower }
 
 // isFencedEverywhere reports whether the key is in service, and no replica can sign for it.
 func (r KeyReport) isFencedEverywhere() bool { return r.isExpected() && !r.CanSign }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
-	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
@@ -100,10 +99,7 @@ func TestNativeStandbyMustBeCurrentToCountAsSpare(t *testing.T) {
 
 func TestNativeKeyNeedsCurrentNodeToCountAsSigning(t *testing.T) {
 	contents, all := newHealthyCluster(1)
-	all[0].status.ControlVersion = control.Version
-	require.True(t, newStatus(contents, all).Ready, "a key holder of release 0.3.0 reports no node state")
-
-	all[1].status.ControlVersion = control.Version
+	all[0].status.Keys[0].NodeState, all[1].status.Keys[0].NodeState = protocol.NodeUnknown, protocol.NodeUnknown
 	status := newStatus(contents, all)
 	require.Regexp(t, "(?s)^0 of 1 keys signing.*UNKNOWN.*neither a recent block nor a halt", formatScreen(status))
 	require.True(t, status.ReplicasReady)
@@ -196,6 +192,34 @@ func TestKeyWithoutPowerOrNodeIsNeitherReadyNorCritical(t *testing.T) {
 	}
 }
 
+func TestKeyWithPowerAndNoNodeIsNotSigning(t *testing.T) {
+	for power, expected := range []Phase{PhaseUnused, PhaseDisconnected} {
+		contents, all := newTwoSiteCluster()
+		for _, reply := range all {
+			key := reply.status.Keys[1]
+			key.Nodes, key.NodeCount, key.HighWaterMark.Height, key.Fence = nil, 0, 0, &protocol.Fence{}
+			key.State, key.Power = protocol.StateIntact, int64(power)
+		}
+		status := newStatus(contents, all)
+		require.Equal(t, expected, status.Keys[1].Phase)
+		require.True(t, status.ReplicasReady)
+		require.Equal(t, power == 0, status.Ready)
+		require.Regexp(t, []string{"^Yes", "^No"}[power], formatStopCheck(t, StopSpec{Replicas: []string{"w"}}, contents, all))
+	}
+}
+
+func TestOnlyElectionOnLiveChainNeedsNoCommand(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
+		contents, all := newStockCluster(t)
+		for _, reply := range all {
+			key := reply.status.Keys[0]
+			key.Fence = &protocol.Fence{Command: key.Lease.View.FormatResumeCommand("")}
+			key.Lease.View.IsBlocked = isBlocked
+		}
+		require.Equal(t, !isBlocked, newStatus(contents, all).Keys[0].isPending())
+	}
+}
+
 // The test covers every combination of the inputs of decidePhase.
 func TestPhaseAgreesWithProblemsAndGlossary(t *testing.T) {
 	key := KeyReport{hasKeyHolder: true}
@@ -204,7 +228,7 @@ func TestPhaseAgreesWithProblemsAndGlossary(t *testing.T) {
 		&key.Leaving, &key.isAboutToArrive, &key.Moved, &key.CanSign, &key.mayHaveUnseenNode, &key.awaitsStake,
 		&key.isSpare, &key.Stock, &key.isInactive, &key.MayBeIsolated, &key.lacksChainView, &key.isVoteMissing,
 		&key.Halted, &key.isVoting, &key.isStopPlanned, &key.lacksCurrentNode,
-		&hasNode, &hasMark, &hasRefusal, &hasMinHeight,
+		&key.hasPower, &hasNode, &hasMark, &hasRefusal, &hasMinHeight,
 	}
 	phases, counts, refusals := map[Phase]bool{}, map[bool]int64{true: 1}, map[bool]string{true: "refused"}
 	for combination := range 1 << len(inputs) {

@@ -3,7 +3,6 @@ package admin
 import (
 	"slices"
 
-	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -17,19 +16,21 @@ func (r *KeyReport) applyNodeStates(states map[int]protocol.NodeState) {
 		counts[state]++
 	}
 	currentCount := counts[protocol.NodeCurrent]
+	if slices.ContainsFunc(r.Nodes, NodeReport.isBehind) && r.countTimelyHolders() < 2 {
+		r.SpareReplicaCount = 0
+	}
 	r.mayHaveSpare = r.SpareReplicaCount > 0 && currentCount+counts[protocol.NodeUnknown] > 1
 	r.SpareReplicaCount = max(0, min(r.SpareReplicaCount, currentCount-1))
 }
 
-// applyNativeNodes takes, for each connected node of the key, the indexes of the key holders that it reaches.
-func (r *KeyReport) applyNativeNodes(replicas []ReplicaReport, statuses []*protocol.KeyStatus, routes [][]int) {
-	// A key holder of release 0.3.0 reports no state, and may be the one that the nodes ask. A node that reports a halt
-	// is no evidence of a live chain, even if that report has not reached the other replicas.
-	r.lacksCurrentNode = r.hasEveryKeyHolder && !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
-		replica := replicas[status.Replica.Index]
-		isLive := status.NodeState == protocol.NodeCurrent && !status.ShowsHalt()
-		return !replica.Witness && (isLive || replica.ControlVersion < control.Version)
+// applyNativeNodes needs r.Nodes.
+func (r *KeyReport) applyNativeNodes(replicas []ReplicaReport, statuses []*protocol.KeyStatus) {
+	// A node that reports a halt is no evidence of a live chain, even if that report has not reached the other replicas.
+	hasLiveNode := slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		return !replicas[status.Replica.Index].Witness && status.NodeState == protocol.NodeCurrent && !status.ShowsHalt()
 	})
+	hasStoppedAsking := r.blockInterval > 0 && r.isSilent(signatureLifetime)
+	r.lacksCurrentNode = r.hasEveryKeyHolder && (!hasLiveNode || hasStoppedAsking)
 	states := map[int]protocol.NodeState{}
 	for _, status := range statuses {
 		index := status.Replica.Index
@@ -38,8 +39,8 @@ func (r *KeyReport) applyNativeNodes(replicas []ReplicaReport, statuses []*proto
 		}
 		states[index] = status.NodeState
 		// A node asks one key holder at a time. One that has every node also has the node that votes.
-		omitsReplica := func(indexes []int) bool { return !slices.Contains(indexes, index) }
-		if status.NodeCount == r.NodeCount && !slices.ContainsFunc(routes, omitsReplica) {
+		omitsReplica := func(node NodeReport) bool { return !slices.Contains(node.Replicas, replicas[index].Name) }
+		if status.NodeCount == r.NodeCount && !slices.ContainsFunc(r.Nodes, omitsReplica) {
 			states[index] = protocol.NodeCurrent
 		}
 		if states[index] == protocol.NodeBehind {
@@ -49,17 +50,17 @@ func (r *KeyReport) applyNativeNodes(replicas []ReplicaReport, statuses []*proto
 	r.applyNodeStates(states)
 }
 
-// mapNodeRoutes returns, by the name of a Haltsafe node, the indexes of the key holders to which it is connected.
-func (s Status) mapNodeRoutes() map[string][]int {
-	routes := map[string][]int{}
-	for index, replica := range s.Replicas {
-		if replica.Reachable && !replica.Witness {
-			for _, link := range replica.Nodes {
-				routes[link.Name] = append(routes[link.Name], index)
+// countTimelyHolders counts the key holders with a node that is not known to be behind.
+func (r KeyReport) countTimelyHolders() int {
+	isTimely := map[string]bool{}
+	for _, node := range r.Nodes {
+		if !node.isBehind() {
+			for _, name := range node.Replicas {
+				isTimely[name] = true
 			}
 		}
 	}
-	return routes
+	return len(isTimely)
 }
 
 // applyRedundancy sets SurvivesFailure, which needs evidence, and maySurviveFailure, which only lacks a refutation.
@@ -70,7 +71,7 @@ func (s *Status) applyRedundancy() {
 			healthyCount++
 		}
 	}
-	s.SurvivesFailure = protocol.IsMajority(healthyCount-1, len(s.Replicas))
+	s.SurvivesFailure = protocol.IsMajority(healthyCount-1, len(s.Replicas)) && len(s.diagnoseSlowMajorities()) == 0
 	s.maySurviveFailure = s.SurvivesFailure
 	for _, key := range s.Keys {
 		if !key.Phase.hasLeft() && key.Phase != PhaseInactive && key.SpareReplicaCount == 0 {

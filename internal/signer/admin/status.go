@@ -144,15 +144,18 @@ func (a *Admin) WaitUntilReady(ctx context.Context) error {
 // WaitForReadyStatus returns a status with ReplicasReady, or the last one and an error. Until ctx ends, it also waits
 // for each fenced key that has a node and needs no command, and for nodes to show whether their chain is live.
 func (a *Admin) WaitForReadyStatus(ctx context.Context) (Status, error) {
-	status, _ := a.waitForStatus(ctx, func(key KeyReport) bool {
-		needsCommand := func(fence protocol.Fence) bool { return fence.Command != "" }
-		return key.awaitsCurrentNode() || key.isFencedEverywhere() && key.NodeCount > 0 &&
-			!slices.ContainsFunc(slices.Collect(maps.Values(key.Fences)), needsCommand)
-	})
+	status, _ := a.waitForStatus(ctx, KeyReport.isPending)
 	if status.ReplicasReady {
 		return status, nil
 	}
 	return status, status.newUnreadyError()
+}
+
+// isPending reports whether the key's fence or unknown phase may end without an operator.
+func (r KeyReport) isPending() bool {
+	needsCommand := func(fence protocol.Fence) bool { return fence.Command != "" }
+	return r.awaitsCurrentNode() || r.isFencedEverywhere() && r.NodeCount > 0 &&
+		(r.isInElection || !slices.ContainsFunc(slices.Collect(maps.Values(r.Fences)), needsCommand))
 }
 
 // waitForStatus polls until the replicas are ready and no key is pending, or ctx ends.
@@ -230,7 +233,11 @@ func newStatus(contents *registry.Registry, all replies) Status {
 	for index, replica := range status.Replicas {
 		hasUnheardHolder = hasUnheardHolder || !replica.Witness && !replica.Reachable && status.isRunning(index)
 	}
-	nodeNames, nodeRoutes, isWatched := contents.ListNodeNames(), status.mapNodeRoutes(), contents.FindWatchedKeys()
+	nodeNames, latestNames, isConnected := contents.ListNodeNames(), contents.ListLatestNodeNames(), map[string]bool{}
+	for _, link := range status.listNodeLinks() {
+		isConnected[link.Name] = true
+	}
+	isWatched := contents.FindWatchedKeys()
 	minHeights := contents.GetMinimumHeights()
 	status.unconfirmedPins = contents.FindUnconfirmedPins()
 	for _, key := range contents.ListKeys() {
@@ -246,19 +253,13 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		report.isSpare = isSpareKey(contents, report, keyStatuses)
 		report.isInactive = report.NodeCount == 0 && slices.ContainsFunc(keyStatuses, isInactive)
 		report.mayHaveUnseenNode = (hasUnheardHolder || report.CanSign && !report.hasKeyHolder) && report.NodeCount == 0
-		routes := map[string][]int{}
-		for _, name := range nodeNames[id] {
-			if indexes, isConnected := nodeRoutes[name]; isConnected {
-				routes[name] = indexes
-			} else if !hasUnheardHolder {
-				report.AbsentNodes = append(report.AbsentNodes, name)
-			}
+		if report.applyNodeReports(status.Replicas, keyStatuses); !hasUnheardHolder {
+			report.AbsentNodes = report.listAbsentNodes(nodeNames[id], latestNames[id], isConnected)
 		}
-		report.Nodes = report.listNodeReports(status.Replicas, keyStatuses, routes)
 		if key.Stock {
 			report.applyStockNodes(status.Replicas, keyStatuses, isWatched[id])
 		} else {
-			report.applyNativeNodes(status.Replicas, keyStatuses, slices.Collect(maps.Values(routes)))
+			report.applyNativeNodes(status.Replicas, keyStatuses)
 		}
 		report.applyPhase()
 		status.Keys = append(status.Keys, report)

@@ -33,6 +33,7 @@ func newHealthyCluster(keyCount int) (*registry.Registry, replies) {
 				HoldsKey:    name != "w",
 				LiveMembers: 3,
 				NodeCount:   2,
+				NodeState:   protocol.NodeCurrent,
 			})
 		}
 	}

@@ -30,6 +30,10 @@ func (r *KeyReport) applyStockNodes(replicas []ReplicaReport, statuses []*protoc
 			r.withdrawResume(status.Lease.View)
 		}
 	}
+	r.isInElection = !r.Halted && slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		view := status.Lease.View
+		return status.Fence != nil && status.Fence.Command == view.FormatResumeCommand(r.ChainID) && !view.IsBlocked
+	})
 	for _, nodes := range r.listAttachments(replicas) {
 		r.isVoteMissing = r.isVoteMissing || slices.ContainsFunc(nodes, isVoteMissing)
 	}

@@ -118,8 +118,10 @@ func (s Status) findStopObstacle(key KeyReport, target stopTarget, isWatched boo
 		return noHolderReason
 	case key.Phase != PhaseSigning && key.Phase != PhaseHalted:
 		return fmt.Sprintf("its phase is already %s: see `haltsafe signer status`, or accept that with --except", key.Phase)
-	case key.Phase == PhaseSigning && key.signatureAge > signatureLifetime:
-		return fmt.Sprintf("it has signed nothing for over %v", signatureLifetime)
+	case key.Phase == PhaseSigning && key.isSilent(time.Second):
+		return "it has signed nothing for several block intervals"
+	case key.Phase == PhaseSigning && key.hasRecentMiss():
+		return fmt.Sprintf("it has missed one of the last %d blocks already", minTimelyCount)
 	}
 	isHolder := s.findRemainingHolders(key, target)
 	if len(isHolder) == 0 {
@@ -137,11 +139,38 @@ func (s Status) findStopObstacle(key KeyReport, target stopTarget, isWatched boo
 		return "no node would be left that is connected to a remaining key holder"
 	case isWatched && !s.hasRemainingRPC(key, target):
 		return "no responding RPC would be left to renew its lease"
+	}
 	// The node that obtains the votes now is among all nodes, whichever it is.
-	case len(remaining) == len(key.Nodes) || slices.ContainsFunc(remaining, NodeReport.canTakeOver):
+	if len(remaining) < len(key.Nodes) {
+		if reason := findTakeOverObstacle(remaining, key.Phase == PhaseHalted); reason != "" {
+			return reason
+		}
+	}
+	if slices.ContainsFunc(remaining, NodeReport.isAtHeight) {
+		remaining = slices.DeleteFunc(remaining, func(node NodeReport) bool { return !node.isAtHeight() })
+	}
+	delay := s.findNodeRoundTrip(remaining, isHolder) + s.estimateSigningDelay(target.replicaIndexes...)
+	if key.Phase == PhaseSigning && delay > key.getMaxSigningDelay() {
+		return "the remaining replicas' writes and round trips would take over a third of a block interval per signature"
+	}
+	return ""
+}
+
+func (r KeyReport) hasRecentMiss() bool {
+	return len(r.Missed) > 0 && r.Missed[len(r.Missed)-1].LastHeight >= r.HighWaterMark.Height-minTimelyCount
+}
+
+// findTakeOverObstacle returns why none of nodes can replace the other nodes of its key, or "".
+func findTakeOverObstacle(nodes []NodeReport, isHalted bool) string {
+	isUnknown := func(node NodeReport) bool { return node.Lag == nil || node.isAtHeight() && node.Timeliness == nil }
+	switch {
+	case slices.ContainsFunc(nodes, func(node NodeReport) bool { return node.canTakeOver(isHalted) }):
 		return ""
-	case slices.ContainsFunc(remaining, func(node NodeReport) bool { return node.Lag == nil }):
-		return "the height of its remaining nodes is unknown: they have asked for no vote, or a key holder runs 0.3.0"
+	case slices.ContainsFunc(nodes, isUnknown):
+		return "the progress of its remaining nodes is unknown: they have asked for no precommit, or a key holder runs 0.4.0"
+	case slices.ContainsFunc(nodes, NodeReport.isAtHeight):
+		return fmt.Sprintf("its remaining nodes have not asked in time for each of the last %d precommits, and for most "+
+			"before them", minTimelyCount)
 	}
 	return "its remaining nodes are behind"
 }

@@ -29,7 +29,7 @@ func newTwoSiteCluster() (*registry.Registry, replies) {
 			for _, key := range reply.status.Keys {
 				node := protocol.NodeProgress{Name: name, Height: 3}
 				if nodeIndex == index {
-					node.Height, key.NodeState = 50-int64(index), protocol.NodeCurrent
+					node.Height, node.Timeliness = 50-int64(index), newTimeliness(protocol.TimelinessWindow, 0)
 				}
 				key.Height, key.HighWaterMark.Height, key.Nodes = 50, 50, append(key.Nodes, node)
 				subject.Keys = append(subject.Keys, key.Key.PublicKey)
@@ -40,6 +40,10 @@ func newTwoSiteCluster() (*registry.Registry, replies) {
 		}
 	}
 	return contents, all
+}
+
+func newTimeliness(timelyCount, lateCount int) *protocol.Timeliness {
+	return &protocol.Timeliness{TimelyCount: timelyCount, LateCount: lateCount, BlockIntervalMs: 1000}
 }
 
 // formatStopCheck returns the text of the report, or of the error.
@@ -78,8 +82,11 @@ func TestStopCheckOfNativeKeys(t *testing.T) {
 	firstSite, replicaA := newSiteSpec("10.0.0.0/24"), StopSpec{Replicas: []string{"a"}}
 	primary := StopSpec{Nodes: []string{"pri*"}}
 	delayStandby := func(all replies) { all[1].status.Keys[1].Nodes[1].Height = 48 }
-	useEarlierRelease := func(all replies) {
-		all[1].status.ControlVersion, all[1].status.Keys[0].Nodes, all[1].status.Keys[1].Nodes = 0, nil, nil
+	timeStandby := func(timeliness *protocol.Timeliness) func(replies) {
+		return func(all replies) { all[1].status.Keys[1].Nodes[1].Timeliness = timeliness }
+	}
+	delayWrites := func(index int, milliseconds time.Duration) func(replies) {
+		return func(all replies) { all[index].status.SyncLatency.Recent = milliseconds * time.Millisecond }
 	}
 	for index, test := range []struct {
 		spec     StopSpec
@@ -110,21 +117,66 @@ func TestStopCheckOfNativeKeys(t *testing.T) {
 		{replicaA, fenceSecondKey(2), "key key-1: no key holder would be left"},
 		{replicaA, fenceSecondKey(0), "^Yes"},
 		{replicaA, func(all replies) {
-			all[0].status.Uptime, all[1].status.Uptime, all[2].status.Uptime = time.Minute, time.Minute, time.Minute
-		}, "it has signed nothing for over 10s"},
+			all[0].status.Uptime, all[1].status.Uptime, all[2].status.Uptime = 5*time.Second, time.Minute, time.Minute
+		}, "it has signed nothing for several"},
+		{replicaA, func(all replies) {
+			all[0].status.Keys[1].Missed = []protocol.MissedBlocks{{FirstHeight: 47, LastHeight: 47}}
+		}, "key key-1: it has missed one of the last 5"},
 		{replicaA, fenceSecondKey(0, 1, 2), "its phase is already fenced"},
 		{replicaA, func(all replies) { all[2] = reply{err: errors.New("down")} }, "^No.*\n.*w is unavailable"},
 		{replicaA, func(all replies) { all[1].status.PeersAlive[2] = false }, "b does not hear replica w"},
 		{primary, func(all replies) { all[1].status.PendingWrite = time.Minute }, "^No.*\n.*for its disk"},
 
-		{replicaA, useEarlierRelease, "^Yes"},
-		{firstSite, useEarlierRelease, "height of its remaining nodes is unknown"},
+		{replicaA, timeStandby(nil), "^Yes"},
+		{firstSite, timeStandby(nil), "key key-1: the progress of its remaining nodes is unknown"},
+		{primary, timeStandby(newTimeliness(5, 4)), "^Yes"},
+		{primary, timeStandby(newTimeliness(4, 0)), "key key-1: its remaining nodes have not asked in time"},
+		{primary, timeStandby(newTimeliness(5, 5)), "key key-1: its remaining nodes have not asked in time"},
+
+		{replicaA, delayWrites(2, 300), "^Yes"},
+		{replicaA, delayWrites(2, 400), "over a third of a block interval"},
+		{replicaA, delayWrites(0, 900), "^Yes"},
+		{primary, delayWrites(2, 900), "^Yes"},
+		{primary, delayWrites(1, 900), "over a third of a block interval"},
+		{replicaA, func(all replies) {
+			all[1].status.Peers = []control.Link{{Subject: pki.Subject{Name: "w"}, RoundTrip: 200 * time.Millisecond}}
+			for index := range all[1].status.Nodes {
+				all[1].status.Nodes[index].RoundTrip = 200 * time.Millisecond
+			}
+		}, "over a third of a block interval"},
 	} {
 		contents, all := newTwoSiteCluster()
 		if test.edit != nil {
 			test.edit(all)
 		}
 		require.Regexp(t, test.expected, formatStopCheck(t, test.spec, contents, all), "index=%d", index)
+	}
+}
+
+func TestStatusNamesWhatCouldNotTakeOver(t *testing.T) {
+	for expected, edit := range map[string]func(replies){
+		"(?s)One failure would stop.*without replica a a signature would take 900ms": func(all replies) {
+			all[2].status.SyncLatency.Recent = 900 * time.Millisecond
+		},
+		"key key-1: one of its nodes is behind": func(all replies) {
+			all[1].status.Keys[1].Nodes[1].Timeliness = newTimeliness(1, 12)
+		},
+		// The standby's connection has an earlier credential, which lacks the key.
+		"node standby: not connected": func(all replies) {
+			for _, reply := range all {
+				reply.status.Keys[1].Nodes, reply.status.Keys[1].NodeCount = reply.status.Keys[1].Nodes[:1], 1
+			}
+		},
+		"^0 of 2 keys signing, and 2 unknown": func(all replies) {
+			for _, reply := range all {
+				reply.status.Uptime = 14 * time.Second
+			}
+		},
+	} {
+		contents, all := newTwoSiteCluster()
+		require.Empty(t, newStatus(contents, all).Problems)
+		edit(all)
+		require.Regexp(t, expected, formatScreen(newStatus(contents, all)))
 	}
 }
 
@@ -169,7 +221,7 @@ func TestStopCheckOfStockKey(t *testing.T) {
 			}
 			node := &reply.status.Attachments[0]
 			node.Address, node.RPCAddress = attachment.Address, attachment.RPCAddress
-			reply.status.Keys[0].Nodes = []protocol.NodeProgress{{Name: node.Address, Height: 33}}
+			reply.status.Keys[0].Nodes = []protocol.NodeProgress{{Name: node.Address, Height: 33, Timeliness: newTimeliness(9, 0)}}
 			if index == 1 && edit != nil {
 				edit(reply.status, &attachment)
 			}

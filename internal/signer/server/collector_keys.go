@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,7 +34,15 @@ func (c statusCollector) collectKeys(output metricWriter, status *control.Replic
 	for _, attachment := range status.Attachments {
 		attachments[attachment.Key] = append(attachments[attachment.Key], attachment)
 	}
+	nodeNames := c.server.home.GetRegistry().ListNodeNames()
 	for _, gauge := range append([]keyGauge{
+		{"key_in_service", "1 if the key has signed, has a node or voting power, or has lost the record that would tell.",
+			func(key *protocol.KeyStatus) float64 {
+				mayHaveSigned := key.State < protocol.StateIntact && len(nodeNames[key.Key.ID()])+len(attachments[key.Key]) > 0
+				isValidator := key.Power > 0 || key.Lease.View.HasBlocks && key.Lease.View.IsValidator
+				isUsed := key.HighWaterMark.Height > 0 || key.NodeCount > 0 || isValidator || mayHaveSigned
+				return convertBool(isUsed && key.IsInService(signedHeights))
+			}},
 		{"key_awaits_stake", "1 if the key has never signed, and is not a validator yet.",
 			func(key *protocol.KeyStatus) float64 { return convertBool(key.AwaitsStake(signedHeights)) }},
 		{"key_inactive", "1 if the key is no longer a validator, and has no node.",
@@ -50,7 +59,7 @@ func (c statusCollector) collectKeys(output metricWriter, status *control.Replic
 		}
 	}
 	collectMisses(output, status.Keys, labels)
-	c.collectNodes(output, status, labels, attachments)
+	c.collectNodes(output, status, labels, attachments, nodeNames)
 }
 
 // collectMisses leaves out a witness, which sees neither the requests nor whether they were signed.
@@ -74,15 +83,15 @@ func collectMisses(output metricWriter, keys []*protocol.KeyStatus, labels []key
 
 func (c statusCollector) collectNodes(
 	output metricWriter, status *control.ReplicaStatus, labels []keyLabels,
-	attachments map[protocol.Key][]privval.AttachmentStatus,
+	attachments map[protocol.Key][]privval.AttachmentStatus, nodeNames map[protocol.KeyID][]string,
 ) {
 	setAttached := output.newKeyMetric(prometheus.GaugeValue, "privval_connected",
 		"1 if the connection to a stock CometBFT node is open.", "node")
 	setConnected := output.newKeyMetric(prometheus.GaugeValue, "node_connected",
-		"1 if a node with a credential for the key is connected.", "node")
+		"1 if a node with a credential for the key is connected, and serves that key.", "node")
 	setLag := output.newKeyMetric(prometheus.GaugeValue, "node_lag_blocks",
 		"Heights by which a node's last request to this key holder trails the key. The least of any holder counts.", "node")
-	isConnected, nodeNames := map[string]bool{}, c.server.home.GetRegistry().ListNodeNames()
+	isConnected, latestNames := map[string]bool{}, c.server.home.GetRegistry().ListLatestNodeNames()
 	for _, link := range status.Nodes {
 		isConnected[link.Name] = true
 	}
@@ -91,7 +100,11 @@ func (c statusCollector) collectNodes(
 			setAttached(convertBool(attachment.Connected), labels[index], attachment.Address)
 		}
 		for _, name := range nodeNames[key.Key.ID()] {
-			setConnected(convertBool(isConnected[name]), labels[index], name)
+			isServing := slices.ContainsFunc(key.Nodes, func(node protocol.NodeProgress) bool { return node.Name == name })
+			// A connected node whose latest credential omits the key is not expected to serve it.
+			if isServing || !isConnected[name] || slices.Contains(latestNames[key.Key.ID()], name) {
+				setConnected(convertBool(isServing), labels[index], name)
+			}
 		}
 		if !key.HoldsKey || key.Fence != nil {
 			continue

@@ -18,6 +18,8 @@ const (
 	metricPrefix = "haltsafe_signer_"
 	// recentSampleCount is how many durations `signer status` summarizes.
 	recentSampleCount = 512
+	// latestSampleCount is that of control.Latency.Recent. A key writes twice per height.
+	latestSampleCount = 16
 )
 
 // metrics holds what is counted as it happens. statusCollector reads the rest at each scrape.
@@ -92,6 +94,14 @@ func (r *latencyRecorder) summarize() control.Latency {
 	if len(samples) == 0 {
 		return control.Latency{}
 	}
+	latest := make([]time.Duration, min(count, latestSampleCount))
+	for index := range latest {
+		latest[index] = samples[(count-1-index)%recentSampleCount]
+	}
+	slices.Sort(latest)
 	slices.Sort(samples)
-	return control.Latency{Count: count, Median: samples[len(samples)/2], P99: samples[len(samples)*99/100]}
+	return control.Latency{
+		Count: count, Median: samples[len(samples)/2], P99: samples[len(samples)*99/100],
+		Recent: latest[(len(latest)-1)*3/4],
+	}
 }
