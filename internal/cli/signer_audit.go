@@ -69,17 +69,19 @@ func newAuditExportCommand() *cobra.Command {
 	return command
 }
 
-// writeNewFile makes what write produces durable at path, which must not exist. An error removes the file.
+// writeNewFile makes what write produces durable at path, which must not exist. Only a complete file gets that name.
 func writeNewFile(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".writing-"+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
 	output := bufio.NewWriterSize(file, 1<<20)
-	if err := errors.Join(write(output), output.Flush(), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
+	link := func() error { return os.Link(file.Name(), path) }
+	err = durable.PublishFile(file, errors.Join(write(output), output.Flush()), link)
+	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(vfs.Default, filepath.Dir(path)))
 }
 
 func newAuditVerifyCommand() *cobra.Command {

@@ -1,8 +1,8 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	auditCursorVersion = 1
+	// A cursor of version 1 lists no gaps, so its first export repeats those that are retained.
+	auditCursorVersion = 2
 	// auditListTimeout keeps a frozen replica from delaying an export. Its peers have copies.
 	auditListTimeout = 5 * time.Second
 )
@@ -30,8 +31,10 @@ type AuditCursor struct {
 // ReplicaCursor has an offset for each segment, because the copy of an earlier one can still grow.
 type ReplicaCursor struct {
 	Offsets map[string]int64 `json:"offsets"`
-	// Time is that of the last entry, or the end of the last gap.
+	// Time is that of the last entry. It selects no entry and no gap, because a clock can be wrong.
 	Time time.Time `json:"time,omitzero"`
+	// Gaps are the closed ones between the retained segments that an export has reported.
+	Gaps []journal.Gap `json:"gaps,omitempty"`
 }
 
 // ExportAudit passes each entry after cursor to handleEntry, replica by replica, and advances cursor. After an error
@@ -47,10 +50,11 @@ func (a *Admin) ExportAudit(
 	if cursor.Replicas == nil {
 		*cursor = AuditCursor{auditCursorVersion, cluster.ID, map[string]*ReplicaCursor{}}
 	}
-	if cursor.Version != auditCursorVersion || cursor.ClusterID != cluster.ID {
+	if cursor.Version < 1 || cursor.Version > auditCursorVersion || cursor.ClusterID != cluster.ID {
 		return fmt.Errorf("the cursor has version %d and cluster ID %v, expected %d and %v",
 			cursor.Version, cursor.ClusterID, auditCursorVersion, cluster.ID)
 	}
+	cursor.Version = auditCursorVersion
 	for index, member := range cluster.Members {
 		if cursor.Replicas[member.Name] == nil {
 			cursor.Replicas[member.Name] = &ReplicaCursor{}
@@ -63,7 +67,7 @@ func (a *Admin) ExportAudit(
 	return nil
 }
 
-// auditExport reads the entries of one replica from the longest copy of each segment.
+// auditExport reads the entries of one replica from the copies of each segment.
 type auditExport struct {
 	admin       *Admin
 	author      string
@@ -80,23 +84,31 @@ type segmentCopy struct {
 // exportEntries asks only the replicas that have answered in reached.
 func (e auditExport) exportEntries(ctx context.Context, authorIndex int, reached replies) error {
 	copies, gaps := combineListings(e.listCopies(ctx, authorIndex, reached))
-	gaps = e.cursor.selectNewGaps(gaps, copies)
+	gaps = e.cursor.selectNewGaps(gaps)
 	offsets := map[string]int64{}
 	if reached.joinErrors() != nil || len(copies) == 0 {
 		// An absent replica may have a segment that the others lack.
 		maps.Copy(offsets, e.cursor.Offsets)
 	}
-	for _, name := range slices.Sorted(maps.Keys(copies)) {
-		var err error
-		if offsets[name], err = e.exportSegment(ctx, name, copies[name]); err != nil {
-			return err
+	names := slices.Sorted(maps.Keys(copies))
+	for index, name := range names {
+		decoder := journal.SegmentDecoder{
+			Replica: e.author, Offset: e.cursor.Offsets[name], LastTime: journal.Segment{Name: name}.GetStartTime(),
+			EndTime: e.admin.options.Environment.Now().UTC(),
+		}
+		if index+1 < len(names) {
+			decoder.EndTime = journal.Segment{Name: names[index+1]}.GetStartTime()
+		}
+		if err := decoder.DecodeCopies(e.openCopies(ctx, name, copies[name]), e.handleEntry); err != nil {
+			return fmt.Errorf("read segment %s: %w", name, err)
+		}
+		if offsets[name] = decoder.Offset; decoder.LastTime.After(e.cursor.Time) {
+			e.cursor.Time = decoder.LastTime
 		}
 	}
 	e.cursor.Offsets = offsets
+	e.cursor.deleteExpiredGaps()
 	for _, gap := range gaps {
-		if gap.Until.After(e.cursor.Time) {
-			e.cursor.Time = gap.Until
-		}
 		if err := e.handleEntry(journal.AuditEntry{Replica: e.author, Gap: &gap}); err != nil {
 			return err
 		}
@@ -104,24 +116,37 @@ func (e auditExport) exportEntries(ctx context.Context, authorIndex int, reached
 	return nil
 }
 
-// selectNewGaps omits what earlier exports have covered. A gap that ends before the cursor is new if the segment at one
-// of its ends is, as after a clock was set back.
-func (c *ReplicaCursor) selectNewGaps(gaps []journal.Gap, copies map[string]segmentCopy) (selected []journal.Gap) {
-	isNewStart := map[int64]bool{}
-	for name := range copies {
-		if _, isExported := c.Offsets[name]; !isExported {
-			isNewStart[journal.Segment{Name: name}.GetStartTime().UnixNano()] = true
-		}
+// selectNewGaps omits the closed gaps that earlier exports have covered, and adds the others to c.Gaps. It must
+// precede the update of c.Offsets.
+func (c *ReplicaCursor) selectNewGaps(gaps []journal.Gap) (selected []journal.Gap) {
+	isExportedStart := map[int64]bool{}
+	for name := range c.Offsets {
+		isExportedStart[journal.Segment{Name: name}.GetStartTime().UnixNano()] = true
 	}
 	for _, gap := range gaps {
-		if gap.Until.IsZero() || gap.Until.After(c.Time) {
-			gap, _ = gap.Intersect(c.Time, time.Time{})
+		isReported := slices.ContainsFunc(c.Gaps, func(reported journal.Gap) bool { return reported.Contains(gap) })
+		switch {
+		case gap.Until.IsZero():
 			selected = append(selected, gap)
-		} else if isNewStart[gap.Since.UnixNano()] || isNewStart[gap.Until.UnixNano()] {
+		// The gap before the oldest segment grows with each deletion. An export that had that segment had those before.
+		case isReported, gap.Since.IsZero() && isExportedStart[gap.Until.UnixNano()]:
+		case gap.Since.IsZero():
+			if c.Time.Before(gap.Until) {
+				gap.Since = c.Time
+			}
 			selected = append(selected, gap)
+		default:
+			selected, c.Gaps = append(selected, gap), append(c.Gaps, gap)
 		}
 	}
 	return selected
+}
+
+func (c *ReplicaCursor) deleteExpiredGaps() {
+	if len(c.Offsets) > 0 {
+		firstTime := journal.Segment{Name: slices.Min(slices.Collect(maps.Keys(c.Offsets)))}.GetStartTime()
+		c.Gaps = slices.DeleteFunc(c.Gaps, func(gap journal.Gap) bool { return gap.Until.Before(firstTime) })
+	}
 }
 
 // auditListing is what the replica at index has of one author's record.
@@ -150,14 +175,12 @@ func (e auditExport) listCopies(ctx context.Context, authorIndex int, reached re
 	return listings
 }
 
-// combineListings returns the longest copy of each segment, by name, and the gaps that all listings have.
-func combineListings(listings []auditListing) (map[string]segmentCopy, []journal.Gap) {
-	copies, gaps := map[string]segmentCopy{}, []journal.Gap{{Cause: journal.GapUnreachable}}
+// combineListings returns the copies of each segment, by name, and the gaps that all listings have.
+func combineListings(listings []auditListing) (map[string][]segmentCopy, []journal.Gap) {
+	copies, gaps := map[string][]segmentCopy{}, []journal.Gap{{Cause: journal.GapUnreachable}}
 	for _, listing := range listings {
 		for _, segment := range listing.Segments {
-			if longest, found := copies[segment.Name]; !found || segment.Size > longest.size {
-				copies[segment.Name] = segmentCopy{listing.index, segment.Size}
-			}
+			copies[segment.Name] = append(copies[segment.Name], segmentCopy{listing.index, segment.Size})
 		}
 	}
 	names := slices.Sorted(maps.Keys(copies))
@@ -167,25 +190,18 @@ func combineListings(listings []auditListing) (map[string]segmentCopy, []journal
 	return copies, gaps
 }
 
-// exportSegment returns the offset after the last complete batch.
-func (e auditExport) exportSegment(ctx context.Context, name string, source segmentCopy) (int64, error) {
-	decoder := journal.SegmentDecoder{Replica: e.author, Offset: e.cursor.Offsets[name], LastTime: e.cursor.Time}
-	for decoder.GetReadOffset() < source.size {
-		read := journal.Read{Replica: e.author, Name: name, Offset: decoder.GetReadOffset()}
-		response, err := e.admin.callReplica(ctx, source.index, control.Request{Audit: &read})
-		if err != nil {
-			return 0, err
-		}
-		if response.Audit == nil || len(response.Audit.Content) == 0 {
-			return 0, errors.New("segment " + name + " has become shorter")
-		}
-		isLast := read.Offset+int64(len(response.Audit.Content)) >= source.size
-		if err := decoder.AddContent(response.Audit.Content, isLast, e.handleEntry); err != nil {
-			return 0, err
-		}
+// openCopies returns the copies of the segment called name, longest first.
+func (e auditExport) openCopies(ctx context.Context, name string, copies []segmentCopy) (opened []journal.SegmentCopy) {
+	for _, source := range copies {
+		opened = append(opened, journal.SegmentCopy{Size: source.size, ReadContent: func(offset int64) ([]byte, error) {
+			read := journal.Read{Replica: e.author, Name: name, Offset: offset}
+			response, err := e.admin.callReplica(ctx, source.index, control.Request{Audit: &read})
+			if err != nil || response.Audit == nil {
+				return nil, err
+			}
+			return response.Audit.Content, nil
+		}})
 	}
-	if decoder.LastTime.After(e.cursor.Time) {
-		e.cursor.Time = decoder.LastTime
-	}
-	return decoder.Offset, nil
+	slices.SortStableFunc(opened, func(a, b journal.SegmentCopy) int { return cmp.Compare(b.Size, a.Size) })
+	return opened
 }

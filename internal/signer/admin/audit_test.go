@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 )
 
@@ -32,14 +34,48 @@ func TestAuditExportReportsEachGapOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			copies, gaps := combineListings([]auditListing{test.author, complete})
+			// An earlier export had every segment, from replicas that did not show the gap.
 			cursor := ReplicaCursor{Offsets: map[string]int64{}, Time: test.cursorTime}
-			require.Equal(t, []journal.Gap{gap}, cursor.selectNewGaps(gaps, copies))
-
 			for segmentName := range copies {
 				cursor.Offsets[segmentName] = 0
 			}
-			cursor.Time = getTime(40)
-			require.Empty(t, cursor.selectNewGaps(gaps, copies))
+			require.Equal(t, []journal.Gap{gap}, cursor.selectNewGaps(gaps))
+			cursor.deleteExpiredGaps()
+			require.Empty(t, cursor.selectNewGaps(gaps))
+
+			require.Empty(t, cursor.selectNewGaps([]journal.Gap{{Until: getTime(20), Cause: journal.GapRetention}}))
+			require.Len(t, cursor.selectNewGaps([]journal.Gap{{Until: getTime(35), Cause: journal.GapRetention}}), 1)
 		})
 	}
+}
+
+func TestChangeThatAnotherProcessDeliversIsAudited(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	credential := c.issueCredential("node", "key")
+	revoker := c.openHome(c.join(DirectoryName))
+	revoker.options.Invocation = control.Invocation{ID: "1", CommandLine: "revoke node"}
+	c.cutLinks(adminHost, testReplicaNames...)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	err := revoker.RevokeCredentials(ctx, []string{"node"}, true)
+	require.ErrorContains(t, err, "stored in the admin home")
+	revoker.RecordOutcome(ctx, err)
+	c.restoreLinks()
+
+	next := c.openHome(c.join(DirectoryName))
+	_, err = next.CheckStop(t.Context(), StopSpec{Replicas: []string{"w"}}, 0)
+	require.ErrorContains(t, err, "`revoke node` that no replica has received")
+	require.NoError(t, c.checkAccess(credential, "a"))
+
+	require.NoError(t, next.waitForMajority(t.Context()))
+	require.NoError(t, next.checkNothingIsUndelivered())
+	var details string
+	require.NoError(t, next.ExportAudit(t.Context(), &AuditCursor{}, func(entry journal.AuditEntry) error {
+		if entry.Command != nil {
+			details += entry.Command.Detail
+		}
+		return nil
+	}))
+	require.Regexp(t, "started: revoke node.*failed: revoke node: the change is stored", details)
 }

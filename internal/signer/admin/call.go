@@ -131,6 +131,12 @@ func (a *Admin) callEndpoint(
 ) (response control.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	var unrecorded []unrecordedCommand
+	if request.Update != nil {
+		if unrecorded, err = a.reportUnrecordedCommands(ctx, endpoint); err != nil {
+			return response, err
+		}
+	}
 	err = a.sendRequest(ctx, endpoint, request, func(answer control.Response) error {
 		response = answer
 		return errAnswered
@@ -141,6 +147,7 @@ func (a *Admin) callEndpoint(
 	case response.Error != "":
 		return response, runningReplicaError{errors.New(response.Error)}
 	default:
+		a.deleteUnrecordedCommands(unrecorded)
 		return response, nil
 	}
 }
@@ -174,7 +181,7 @@ func (a *Admin) exchangeFrames(
 		connection.Close(err)
 		return err
 	}
-	request.Invocation = a.options.Invocation
+	request.Invocation = cmp.Or(request.Invocation, a.options.Invocation)
 	whole := request.Update
 	if base != nil && connection.IsCompact() {
 		request.Update = new(whole.NewDelta(base))

@@ -99,6 +99,9 @@ func (a *Admin) newChange() *change { return &change{Registry: a.GetRegistry().N
 
 func (a *Admin) mergeChange(next *change) error {
 	next.markReusedKeys(a.GetRegistry())
+	if err := a.storeInvocation(unrecordedCommand{IsOffline: next.stopped != nil}); err != nil {
+		return err
+	}
 	_, err := a.home.Merge(home.Update{Registry: next.Registry, Seeds: next.seeds})
 	return err
 }

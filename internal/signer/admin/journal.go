@@ -203,22 +203,3 @@ func formatGapTime(bound time.Time, unboundedText string) string {
 	}
 	return bound.Format(time.RFC3339)
 }
-
-// RecordOutcome adds the result of Options.Invocation to the journals. A replica that does not answer within
-// outcomeTimeout lists the command only as started.
-func (a *Admin) RecordOutcome(ctx context.Context, commandErr error) {
-	const outcomeTimeout = 2 * time.Second
-	if a.options.Invocation.CommandLine == "" {
-		return
-	}
-	var outcome control.Outcome
-	if commandErr != nil {
-		outcome.Error = commandErr.Error()
-	}
-	// An interrupted command has an outcome too.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), outcomeTimeout)
-	defer cancel()
-	a.callEach(func(index int) (control.Response, error) {
-		return a.callReplica(ctx, index, control.Request{Outcome: &outcome})
-	})
-}

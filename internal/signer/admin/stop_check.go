@@ -37,6 +37,9 @@ type Obstacle struct {
 
 // CheckStop reads the status until spec can stop, or timeout has passed. It changes nothing, and reserves nothing.
 func (a *Admin) CheckStop(ctx context.Context, spec StopSpec, timeout time.Duration) (StopReport, error) {
+	if err := a.checkNothingIsUndelivered(); err != nil {
+		return StopReport{}, err
+	}
 	deadline, site := time.Now().Add(timeout), newSite(ctx, spec.Networks)
 	for {
 		status := a.waitForCompleteStatus(ctx)

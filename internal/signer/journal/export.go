@@ -2,7 +2,9 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -73,43 +75,104 @@ type ExportedSignature struct {
 	SignBytes []byte `json:"sign_bytes"`
 }
 
-// SegmentDecoder turns the bytes of one segment of an audit record into entries, from the start of any batch on.
-type SegmentDecoder struct {
-	Replica string
-	// Offset follows the last complete batch, and LastTime is that of its last entry.
-	Offset   int64
-	LastTime time.Time
-	// pending holds the bytes from Offset on.
-	pending []byte
+// SegmentCopy is one replica's copy of a segment.
+type SegmentCopy struct {
+	Size int64
+	// ReadContent returns some of the bytes from offset on.
+	ReadContent func(offset int64) ([]byte, error)
+
+	// buffer holds the bytes from bufferOffset on, and err is that of the last read.
+	buffer       []byte
+	bufferOffset int64
+	err          error
 }
 
-// GetReadOffset returns the offset of the next byte that the decoder needs.
-func (d *SegmentDecoder) GetReadOffset() int64 { return d.Offset + int64(len(d.pending)) }
+// readLine returns the batch at offset without the line break that begins it, and whether another line follows. offset
+// must be below c.Size, and must not decrease between calls.
+func (c *SegmentCopy) readLine(offset int64) (line []byte, isTerminated bool, err error) {
+	c.buffer, c.bufferOffset = c.buffer[min(offset-c.bufferOffset, int64(len(c.buffer))):], offset
+	for c.err == nil {
+		endOffset := offset + int64(len(c.buffer))
+		line, _, isTerminated = bytes.Cut(c.buffer[min(1, len(c.buffer)):], []byte("\n"))
+		if isTerminated || endOffset >= c.Size {
+			return line, isTerminated, nil
+		}
+		var content []byte
+		if content, c.err = c.ReadContent(endOffset); c.err == nil && len(content) == 0 {
+			c.err = fmt.Errorf("the segment has %d bytes, expected %d", endOffset, c.Size)
+		}
+		c.buffer = append(c.buffer, content...)
+	}
+	return nil, false, c.err
+}
 
-// AddContent passes the entries of each batch that content completes to handleEntry. isLast means that no more is
-// available. A torn last batch is left for a later decoder: it is still being written, or lies in a gap.
-func (d *SegmentDecoder) AddContent(content []byte, isLast bool, handleEntry func(AuditEntry) error) error {
-	for d.pending = append(d.pending, content...); len(d.pending) > 0; {
-		// Each batch begins with a line break.
-		line, _, isTerminated := bytes.Cut(d.pending[1:], []byte("\n"))
-		if !isTerminated && !isLast {
-			return nil
-		}
-		entries, err := d.decodeBatch(line)
-		if err != nil && !isTerminated {
-			return nil
-		}
+// SegmentDecoder turns one segment of an audit record into entries, from the start of any batch on.
+type SegmentDecoder struct {
+	Replica string
+	// Offset follows the last complete batch. LastTime is that of its last entry, or initially the segment's start.
+	Offset   int64
+	LastTime time.Time
+	// EndTime follows every entry of the segment.
+	EndTime time.Time
+}
+
+// DecodeCopies passes the entries of each batch to handleEntry, from the first of copies that has it intact. copies
+// are in descending order of size. A torn last batch is left for a later decoder: it is still being written, or lies
+// in a gap.
+func (d *SegmentDecoder) DecodeCopies(copies []SegmentCopy, handleEntry func(AuditEntry) error) error {
+	var damage *Gap
+	for {
+		previousTime := d.LastTime
+		entries, size, isIntact, err := d.readBatch(copies)
 		if err != nil {
-			entries = []AuditEntry{{Replica: d.Replica, Gap: &Gap{Since: d.LastTime, Cause: GapDamage}}}
+			return err
+		}
+		if size > 0 && !isIntact && damage == nil {
+			damage = &Gap{previousTime, d.EndTime, GapDamage}
+		}
+		if damage != nil && (size == 0 || len(entries) > 0) {
+			if len(entries) > 0 {
+				damage.Until = entries[0].Time
+			}
+			entries, damage = slices.Insert(entries, 0, AuditEntry{Replica: d.Replica, Gap: damage}), nil
 		}
 		for _, entry := range entries {
 			if err := handleEntry(entry); err != nil {
 				return err
 			}
 		}
-		d.Offset, d.pending = d.Offset+int64(1+len(line)), d.pending[1+len(line):]
+		if d.Offset += size; size == 0 {
+			return nil
+		}
 	}
-	return nil
+}
+
+// readBatch returns the entries and the size of the batch at d.Offset. size is zero if no copy has a complete one.
+func (d *SegmentDecoder) readBatch(copies []SegmentCopy) (entries []AuditEntry, size int64, isIntact bool, err error) {
+	var readableSize int64
+	for index := range copies {
+		source := &copies[index]
+		if source.Size <= d.Offset {
+			break
+		}
+		line, isTerminated, readErr := source.readLine(d.Offset)
+		if readErr != nil {
+			err = cmp.Or(err, readErr)
+			continue
+		}
+		lineSize := int64(1 + len(line))
+		if entries, err := d.decodeBatch(line); err == nil {
+			return entries, lineSize, true, nil
+		}
+		// A damaged line break joins two batches.
+		if readableSize = max(readableSize, source.Size); isTerminated {
+			size = min(cmp.Or(size, lineSize), lineSize)
+		}
+	}
+	if readableSize == copies[0].Size {
+		err = nil
+	}
+	return nil, size, false, err
 }
 
 func (d *SegmentDecoder) decodeBatch(line []byte) (entries []AuditEntry, err error) {
@@ -121,7 +184,7 @@ func (d *SegmentDecoder) decodeBatch(line []byte) (entries []AuditEntry, err err
 		return nil, err
 	}
 	records, err := decodeRecords(payload)
-	if err != nil {
+	if err != nil || len(records) == 0 {
 		return nil, err
 	}
 	for _, record := range records {
@@ -146,6 +209,7 @@ func (d *SegmentDecoder) decodeBatch(line []byte) (entries []AuditEntry, err err
 		gap := Gap{dropped.FirstTime, dropped.LastTime, GapOverflow}
 		entries = append(entries, AuditEntry{Replica: d.Replica, Gap: &gap})
 	}
-	d.LastTime = header.LastTime
+	// The header has no checksum.
+	d.LastTime = records[len(records)-1].Time
 	return entries, nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,17 +42,57 @@ func writeAuditSegment(t *testing.T, batches ...[]Signature) []byte {
 	return result.Content
 }
 
-// exportContent returns the JSON lines from offset on, and the next offset.
-func exportContent(t *testing.T, content []byte, offset int64) (string, int64) {
+// exportCopies returns the JSON lines from offset on, and the next offset. A nil copy is unreadable.
+func exportCopies(t *testing.T, offset int64, contents ...[]byte) (string, int64) {
 	var lines bytes.Buffer
-	decoder := SegmentDecoder{Offset: offset}
-	for decoder.GetReadOffset() < int64(len(content)) {
-		remaining := content[decoder.GetReadOffset():]
-		const readSize = 100
-		require.NoError(t, decoder.AddContent(remaining[:min(len(remaining), readSize)], len(remaining) <= readSize,
-			func(entry AuditEntry) error { return json.NewEncoder(&lines).Encode(entry) }))
+	var copies []SegmentCopy
+	for _, content := range contents {
+		size := int64(max(len(content), len(contents[len(contents)-1])))
+		copies = append(copies, SegmentCopy{Size: size, ReadContent: func(offset int64) ([]byte, error) {
+			const readSize = 100
+			if content == nil {
+				return nil, syscall.EIO
+			}
+			return content[offset:min(size, offset+readSize)], nil
+		}})
 	}
+	decoder := SegmentDecoder{Offset: offset, EndTime: time.Now()}
+	encodeEntry := func(entry AuditEntry) error { return json.NewEncoder(&lines).Encode(entry) }
+	require.NoError(t, decoder.DecodeCopies(copies, encodeEntry))
 	return lines.String(), decoder.Offset
+}
+
+func exportContent(t *testing.T, content []byte, offset int64) (string, int64) {
+	return exportCopies(t, offset, content)
+}
+
+func TestExportReadsDamagedBatchFromAnotherCopy(t *testing.T) {
+	content := writeAuditSegment(t, []Signature{signPrecommit(1, 1)}, []Signature{signPrecommit(2, 1)})
+	expected, _ := exportContent(t, content, 0)
+	for index := range content {
+		for _, value := range []byte{content[index] ^ 1, '\n'} {
+			damaged := bytes.Clone(content)
+			damaged[index] = value
+			lines, offset := exportCopies(t, 0, damaged, nil, content)
+			require.Equal(t, expected, lines, "index=%d value=%d", index, value)
+			require.Equal(t, int64(len(content)), offset)
+		}
+	}
+}
+
+func TestOnlyJournalShortensCommandAndKeepsItsError(t *testing.T) {
+	detail := strings.Repeat("node=<key> ", 20_000) + "the error"
+	for _, isAudit := range []bool{false, true} {
+		journal := Open(Config{Replica: "a", Directory: t.TempDir(), MaxSize: 1 << 30, IsAudit: isAudit}, time.Now())
+		journal.AddEntry(Entry{Time: time.Now(), Event: Event{Kind: KindCommand, Detail: detail}})
+		require.NoError(t, journal.Flush())
+		result, err := journal.ReadSegments(Read{Replica: "a", Name: journal.writer.getActiveName()})
+		require.NoError(t, err)
+		line, _ := exportContent(t, result.Content, 0)
+		require.NoError(t, new(Verifier).VerifyLines(strings.NewReader(line)))
+		require.Contains(t, line, `the error"`)
+		require.Equal(t, isAudit, strings.Count(line, "node=") == 20_000)
+	}
 }
 
 func TestExportContinuesAfterEveryPartialCopy(t *testing.T) {
@@ -74,7 +115,7 @@ func TestExportReportsDamageAndOverflow(t *testing.T) {
 	content := writeAuditSegment(t, []Signature{signPrecommit(1, 1)}, burst)
 	content[bytes.IndexByte(content, '\t')+50]++
 	lines, _ := exportContent(t, content, 0)
-	require.Regexp(t, `(?s)^[^\n]*"cause":"damage".*"cause":"overflow"`, lines)
+	require.Regexp(t, `(?s)^[^\n]*"until":"[^"]+","cause":"damage".*"cause":"overflow"`, lines)
 	var verifier Verifier
 	require.NoError(t, verifier.VerifyLines(strings.NewReader(lines)))
 	require.Equal(t, AuditCounts{SignatureCount: maxPendingKeyEntryCount, GapCount: 2}, verifier.Counts)

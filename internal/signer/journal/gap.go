@@ -38,6 +38,11 @@ func (g Gap) Intersect(since, until time.Time) (Gap, bool) {
 	return g, g.Until.IsZero() || !g.Until.Before(g.Since)
 }
 
+// Contains reports whether the closed gap other lies within the closed gap g.
+func (g Gap) Contains(other Gap) bool {
+	return !other.Since.Before(g.Since) && !other.Until.After(g.Until)
+}
+
 // IntersectGaps returns what both of two copies of one replica's entries lack. The cause is that in first, unless
 // that is GapUnreachable, which says nothing about the replica's own files.
 func IntersectGaps(first, second []Gap) (common []Gap) {

@@ -29,6 +29,15 @@ func TestCrashLeavesGapAndStopDoesNot(t *testing.T) {
 	require.Empty(t, searchGaps(t, journal, Query{Until: getTime(9)}))
 }
 
+func TestRestoredCopyOfStoppedHomeLeavesGap(t *testing.T) {
+	journal := openJournal(t, "a", 1<<30)
+	addHeights(t, journal, 1, 5)
+	require.NoError(t, journal.Close())
+	config := journal.config
+	config.IsRestored = true
+	require.Equal(t, []Gap{{getTime(5), getTime(20), GapLostHome}}, searchGaps(t, Open(config, getTime(20)), Query{}))
+}
+
 func TestFailedWritesLeaveGap(t *testing.T) {
 	journal := openJournal(t, "a", 1<<30)
 	addHeights(t, journal, 1, 5)

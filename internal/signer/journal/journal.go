@@ -2,6 +2,7 @@ package journal
 
 import (
 	"compress/gzip"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,6 +13,8 @@ const (
 	// Between two flushes a key has at most maxPendingKeyEntryCount entries, so that one node cannot fill the journal.
 	maxPendingKeyEntryCount = 256
 	maxDetailSize           = 2048
+	// maxAuditDetailSize is twice the usual limit of Linux for a command line.
+	maxAuditDetailSize = 4 << 20
 )
 
 // Config describes the journal of one replica.
@@ -23,6 +26,8 @@ type Config struct {
 	MaxSize int64
 	// HasFormerHome means that Replica may have recorded entries even if Directory is empty.
 	HasFormerHome bool
+	// IsRestored means that Directory may be an earlier copy, which lacks later entries.
+	IsRestored bool
 	// IsAudit tells a replica's audit record from its journal.
 	IsAudit bool
 }
@@ -66,7 +71,7 @@ func Open(config Config, now time.Time) *Journal {
 		pendingIndexes: map[Event]int{}, pendingCounts: map[string]int{}, signatures: newPendingSignatures(),
 	}
 	j.flushedTime = now.UTC()
-	j.writer.openFirstSegment(now, config.HasFormerHome)
+	j.writer.openFirstSegment(now, config)
 	return j
 }
 
@@ -86,8 +91,14 @@ func (j *Journal) AddEntry(entry Entry) {
 	if !j.admitEntry(entry.Key, entry.Time, true) {
 		return
 	}
-	if len(entry.Detail) > maxDetailSize {
-		entry.Detail = entry.Detail[:maxDetailSize] + "..."
+	maxSize := maxDetailSize
+	if j.config.IsAudit {
+		maxSize = maxAuditDetailSize
+	}
+	// A failed command's error comes last.
+	if size := len(entry.Detail); size > maxSize {
+		entry.Detail = fmt.Sprintf("%s [%d bytes omitted] %s",
+			entry.Detail[:maxSize/2], size-maxSize, entry.Detail[size-maxSize/2:])
 	}
 	index, found := j.pendingIndexes[entry.Event]
 	// An event without a height may recur, so each keeps its time.

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxLineSize exceeds that of any AuditEntry in JSON.
-	maxLineSize = 64 << 10
+	// maxLineSize exceeds that of any AuditEntry in JSON, where one byte can take six.
+	maxLineSize = 8 * maxAuditDetailSize
 	// verificationChunkSize lines share a goroutine.
 	verificationChunkSize = 256
 )

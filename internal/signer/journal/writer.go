@@ -16,12 +16,13 @@ type segmentWriter struct {
 	lastID segmentID
 }
 
-func (w *segmentWriter) openFirstSegment(now time.Time, hasFormerHome bool) {
+func (w *segmentWriter) openFirstSegment(now time.Time, config Config) {
 	segments, err := w.store.listSegments()
 	tag := tagRegular
 	if len(segments) > 0 {
 		w.lastID, _ = parseSegmentName(segments[len(segments)-1].Name)
-	} else if hasFormerHome {
+	}
+	if config.IsRestored || config.HasFormerHome && len(segments) == 0 {
 		tag = tagNewHome
 	}
 	if err != nil || w.openSegment(now, tag) != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,12 +11,15 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // activityTracker remembers the latest signature and refusal of each key.
 type activityTracker struct {
 	mutex sync.Mutex
 	keys  map[protocol.KeyID]*keyActivity
+	// removedKeys name the signatures that are recorded just after the removal of their key.
+	removedKeys map[protocol.KeyID]registry.Key
 	// details describes recently signed messages. The keys of a chain sign alike, so they share the text.
 	details protocol.MessageCache[string]
 }
@@ -34,6 +38,16 @@ func (t *activityTracker) getKey(id protocol.KeyID) *keyActivity {
 		t.keys[id] = &keyActivity{}
 	}
 	return t.keys[id]
+}
+
+// recordRemoval must precede the removal of key from server.keys.
+func (t *activityTracker) recordRemoval(key registry.Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.removedKeys == nil {
+		t.removedKeys = map[protocol.KeyID]registry.Key{}
+	}
+	t.removedKeys[key.ID()] = key
 }
 
 func (t *activityTracker) listActivities() map[protocol.KeyID]control.KeyActivity {
@@ -76,7 +90,7 @@ func (s *server) recordSignature(id protocol.KeyID, node *nodeLink, vote *protoc
 	}
 	copy(recent[1:], recent)
 	recent[0] = message
-	key, now := (*s.keys.Load())[id], s.Now()
+	key, now := cmp.Or((*s.keys.Load())[id].Key, tracker.removedKeys[id]), s.Now()
 	s.audit.AddSignature(now, journal.Signature{
 		Key: key.Name, PublicKey: key.PublicKey, ChainID: key.ChainID, SignedMessage: vote.Signed, Node: node.name,
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 const testReplica = "a"
@@ -30,18 +31,36 @@ func (s *server) sendPrevote(block chain.BlockID, send func(...*protocol.Replica
 	s.sendAndRecordFrames([]routedReply{{node: &nodeLink{send: send}}}, []*protocol.ReplicaFrame{{Vote: vote}})
 }
 
-func (s *server) listAuditedBlocks(t *testing.T) (blocks []chain.BlockID) {
+func (s *server) listAuditedSignatures(t *testing.T) (signatures []journal.Signature) {
 	listed, err := s.audit.ReadSegments(journal.Read{Replica: testReplica})
 	require.NoError(t, err)
 	require.Len(t, listed.Segments, 1)
-	read, err := s.audit.ReadSegments(journal.Read{Replica: testReplica, Name: listed.Segments[0].Name})
-	require.NoError(t, err)
+	source := journal.SegmentCopy{Size: listed.Segments[0].Size, ReadContent: func(offset int64) ([]byte, error) {
+		read, err := s.audit.ReadSegments(journal.Read{Replica: testReplica, Name: listed.Segments[0].Name, Offset: offset})
+		return read.Content, err
+	}}
 	var decoder journal.SegmentDecoder
-	require.NoError(t, decoder.AddContent(read.Content, true, func(entry journal.AuditEntry) error {
-		blocks = append(blocks, entry.Signature.Block)
+	require.NoError(t, decoder.DecodeCopies([]journal.SegmentCopy{source}, func(entry journal.AuditEntry) error {
+		signatures = append(signatures, entry.Signature.Signature)
 		return nil
 	}))
+	return signatures
+}
+
+func (s *server) listAuditedBlocks(t *testing.T) (blocks []chain.BlockID) {
+	for _, signature := range s.listAuditedSignatures(t) {
+		blocks = append(blocks, signature.Block)
+	}
 	return blocks
+}
+
+func TestAuditRecordNamesKeyThatWasRemovedAfterItsReply(t *testing.T) {
+	s, key := newRecordingServer(t), registry.Key{Name: "removed", PublicKey: chain.PublicKey{1}, ChainID: "hub"}
+	s.activity.recordRemoval(key)
+	prevote := chain.Message{Position: chain.Position{Height: 1, Step: chain.StepPrevote}}
+	s.recordSignature(key.ID(), &nodeLink{}, &protocol.VoteReply{Signed: chain.SignedMessage{Message: prevote}})
+	s.closeJournal(t.Context())
+	require.Equal(t, key.PublicKey, s.listAuditedSignatures(t)[0].PublicKey)
 }
 
 func TestAuditRecordHasEachMessageOfOneSlotOnce(t *testing.T) {

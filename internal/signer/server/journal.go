@@ -24,7 +24,7 @@ const journalFlushInterval = 5 * time.Second
 func (s *server) openJournal() {
 	subject := s.home.GetCredential().Subject
 	config := journal.Config{
-		Replica: subject.Name, MaxSize: s.settings.JournalMiB << 20, HasFormerHome: s.restoreEvidence != "",
+		Replica: subject.Name, MaxSize: s.settings.JournalMiB << 20, IsRestored: s.restoreEvidence != "",
 		Directory: s.home.Join(home.JournalDirectory), CopyDirectory: s.home.Join(home.JournalCopyDirectory),
 	}
 	// A replacement revokes the certificate of the former home.

@@ -64,6 +64,7 @@ func (s *server) applyRegistry() error {
 		for id := range previous {
 			if _, found := keys[id]; !found {
 				s.replica.RemoveKey(id)
+				s.activity.recordRemoval(previous[id].Key)
 			}
 		}
 		for _, key := range added {
