@@ -64,11 +64,12 @@ func newKeyListCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(command)
 	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) error {
-		keys, err := cluster.ListKeys(command.Context())
-		if err != nil {
+		err := cluster.Synchronize(command.Context())
+		if err != nil && cluster.HasOnlyInitialRegistry() {
 			return err
 		}
-		return printConsensusKeys(command, keys, *asJSON)
+		warnOfOutdatedRegistry(command, command.Flag("home").Value.String(), err)
+		return printConsensusKeys(command, cluster.GetRegistry().ListKeys(), *asJSON)
 	})
 	return command
 }

@@ -81,7 +81,9 @@ func setReadOnlyAction(command *cobra.Command, action adminAction) {
 func setHomeAction(command *cobra.Command, usage string, options *admin.Options, action adminAction) {
 	var homePath string
 	addRequiredFlag(command, &homePath, "home", usage)
+	isOffline := false
 	options.ReportOfflineChange = sync.OnceFunc(func() {
+		isOffline = true
 		fmt.Fprintln(command.ErrOrStderr(),
 			"No replica answers, so this changed the stopped homes beside the admin home, and no copy of them.")
 	})
@@ -90,9 +92,24 @@ func setHomeAction(command *cobra.Command, usage string, options *admin.Options,
 		if err != nil {
 			return err
 		}
-		err = action(cluster, arguments)
+		// A read-only command gets the registry together with what it reads, and names the replicas that do not answer.
+		var synchronizationErr error
+		if !options.IsReadOnly {
+			synchronizationErr = cluster.Synchronize(command.Context())
+		}
+		if err = action(cluster, arguments); err == nil && !isOffline {
+			warnOfOutdatedRegistry(command, homePath, synchronizationErr)
+		}
 		cluster.RecordOutcome(command.Context(), err)
 		return err
+	}
+}
+
+// warnOfOutdatedRegistry takes the result of Admin.Synchronize.
+func warnOfOutdatedRegistry(command *cobra.Command, homePath string, synchronizationErr error) {
+	if synchronizationErr != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "WARNING: %s was not synchronized, so this command may have missed keys and "+
+			"other changes from another home: %v\n", homePath, synchronizationErr)
 	}
 }
 

@@ -5,11 +5,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
 )
 
-// setLocalHomeAction adds --home to a command that works on the files of any home, and contacts no replica.
+// setLocalHomeAction adds --home to a command that works on the files of any home.
 func setLocalHomeAction(command *cobra.Command, action func(*home.Home) (message string, err error)) {
 	var homePath string
 	addRequiredFlag(command, &homePath, "home", "home of a replica, or the admin home")
@@ -33,11 +36,26 @@ func newSignerBackupCommand() *cobra.Command {
 		Use:   "backup",
 		Short: "Save a home's configuration and keys, encrypted with the passphrase",
 		Long: "Works on the admin home and on a running replica. The archive has no protection log, so a restored replica\n" +
-			"always starts fenced.",
+			"always starts fenced. An admin home first fetches the keys that other homes have added.",
 		Example: "  haltsafe signer backup --home cluster/admin --output admin.backup",
 	}
 	setLocalHomeAction(command, func(source *home.Home) (string, error) {
-		return "Wrote " + output + ". It is useless without the passphrase.", source.WriteBackup(output)
+		// A replica receives each change from its peers. An admin home must ask.
+		var synchronizationErr error
+		if source.GetCredential().Subject.Role == pki.RoleAdmin {
+			options := newSignerOptions(false)
+			options.Invocation = control.Invocation{}
+			synchronizationErr = admin.New(source, options).Synchronize(command.Context())
+		}
+		if err := source.WriteBackup(output); err != nil {
+			return "", err
+		}
+		warnOfOutdatedRegistry(command, source.Path, synchronizationErr)
+		keyCount := 0
+		if source.HoldsKeys() {
+			keyCount = len(source.GetRegistry().ListKeys())
+		}
+		return fmt.Sprintf("Wrote %s with %d keys. It is useless without the passphrase.", output, keyCount), nil
 	})
 	addRequiredFlag(command, &output, "output", "file to write; an earlier backup is replaced unless it has other keys")
 	return command

@@ -55,28 +55,31 @@ func newCredentialIssueCommand() *cobra.Command {
 			return fmt.Errorf("--node-home is %q for %d nodes, expected a path with %s", nodeHome, len(arguments),
 				namePlaceholder)
 		}
-		if hasAllKeys {
+		getNodeHome := func(node string) string { return strings.ReplaceAll(nodeHome, namePlaceholder, node) }
+		selectNodes := func() ([]admin.NodeSpec, error) {
+			defaultKeys := slices.Clone(keys)
 			for _, key := range cluster.GetRegistry().ListKeys() {
-				if !key.Stock {
-					keys = append(keys, key.Name)
+				if hasAllKeys && !key.Stock {
+					defaultKeys = append(defaultKeys, key.Name)
 				}
 			}
-		}
-		nodes, err := parseNodeSpecs(cluster, arguments, keys, isAdding)
-		if err != nil {
-			return err
-		}
-		getNodeHome := func(node string) string { return strings.ReplaceAll(nodeHome, namePlaceholder, node) }
-		if keepsCurrent {
-			if nodes, err = cluster.OmitCurrentNodes(command.Context(), nodes, getNodeHome); err != nil {
-				return err
+			var keptKeys map[string][]string
+			if isAdding {
+				keptKeys = cluster.MapNodeKeys()
 			}
-			if len(nodes) == 0 {
+			nodes, err := parseNodeSpecs(arguments, defaultKeys, keptKeys)
+			if err != nil || !keepsCurrent {
+				return nodes, err
+			}
+			return cluster.OmitCurrentNodes(nodes, getNodeHome)
+		}
+		if keepsCurrent {
+			if nodes, err := selectNodes(); err == nil && len(nodes) == 0 {
 				fmt.Fprintln(command.OutOrStdout(), "Every node has a valid credential for its keys, so nothing was changed.")
 				return nil
 			}
 		}
-		return installNodeCredentials(command, cluster, nodes, getNodeHome)
+		return installSelectedCredentials(command, cluster, selectNodes, getNodeHome)
 	})
 	command.Flags().StringSliceVar(&keys, "key", nil, "names of the keys, for each NODE without =KEY")
 	command.Flags().BoolVar(&hasAllKeys, "all-keys", false, "like --key with every Haltsafe key that the cluster has now")
@@ -88,8 +91,8 @@ func newCredentialIssueCommand() *cobra.Command {
 	return command
 }
 
-// parseNodeSpecs gives a node without keys of its own defaultKeys. With isAdding, each also keeps the keys that it has.
-func parseNodeSpecs(cluster *admin.Admin, arguments, defaultKeys []string, isAdding bool) ([]admin.NodeSpec, error) {
+// parseNodeSpecs gives a node without keys of its own defaultKeys. Each also gets its element of keptKeys.
+func parseNodeSpecs(arguments, defaultKeys []string, keptKeys map[string][]string) ([]admin.NodeSpec, error) {
 	var nodes []admin.NodeSpec
 	isListed := map[string]bool{}
 	for _, argument := range arguments {
@@ -100,10 +103,7 @@ func parseNodeSpecs(cluster *admin.Admin, arguments, defaultKeys []string, isAdd
 				return character == ',' || unicode.IsSpace(character)
 			})
 		}
-		if isAdding {
-			keys = slices.Concat(cluster.ListNodeKeys(name), keys)
-		}
-		switch {
+		switch keys = slices.Concat(keptKeys[name], keys); {
 		case len(keys) == 0:
 			return nil, fmt.Errorf("node %q has no key, expected NODE=KEY, --key or --all-keys", name)
 		case isListed[name]:
@@ -123,10 +123,25 @@ func installNodeCredentials(
 	nodes []admin.NodeSpec,
 	getNodeHome func(node string) string,
 ) error {
-	credentials, err := cluster.IssueNodeCredentials(command.Context(), nodes)
+	return installSelectedCredentials(command, cluster, func() ([]admin.NodeSpec, error) { return nodes, nil }, getNodeHome)
+}
+
+// installSelectedCredentials warns of each node that loses a key of its latest credential, or of the replaced file.
+func installSelectedCredentials(
+	command *cobra.Command,
+	cluster *admin.Admin,
+	selectNodes func() ([]admin.NodeSpec, error),
+	getNodeHome func(node string) string,
+) error {
+	var previousKeys map[string][]string
+	credentials, err := cluster.IssueSelectedCredentials(command.Context(), func() ([]admin.NodeSpec, error) {
+		previousKeys = cluster.MapNodeKeys()
+		return selectNodes()
+	})
 	if err != nil {
 		return err
 	}
+	currentKeys := cluster.MapNodeKeys()
 	for _, credential := range credentials {
 		certificate, err := credential.ParseCertificate()
 		if err != nil {
@@ -140,10 +155,15 @@ func installNodeCredentials(
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %v.\n", path, certificate.Subject)
 		isKept := func(key chain.PublicKey) bool { return slices.Contains(keys, key) }
-		if dropped := slices.DeleteFunc(replaced.ListKeys(), isKept); readErr == nil && len(dropped) > 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "Node %s stops using %d keys of the replaced file, such as %v. "+
-				"The option --add of `signer credential issue` keeps a node's keys.\n",
-				certificate.Subject.Name, len(dropped), dropped[0])
+		name := certificate.Subject.Name
+		isListed := func(key string) bool { return slices.Contains(currentKeys[name], key) }
+		const advice = "The option --add of `signer credential issue` keeps a node's keys."
+		if dropped := slices.DeleteFunc(previousKeys[name], isListed); len(dropped) > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "Node %s stops using %d keys of its previous credential: %s. %s\n",
+				name, len(dropped), strings.Join(dropped, ", "), advice)
+		} else if dropped := slices.DeleteFunc(replaced.ListKeys(), isKept); readErr == nil && len(dropped) > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "Node %s stops using %d keys of the replaced file, such as %v. %s\n",
+				name, len(dropped), dropped[0], advice)
 		}
 	}
 	return nil

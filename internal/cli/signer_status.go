@@ -24,9 +24,7 @@ func newSignerStatusCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(command)
 	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) (err error) {
-		if err := cluster.FilterStatus(command.Context(), keys, chainIDs); err != nil {
-			return err
-		}
+		cluster.FilterStatus(keys, chainIDs)
 		var status admin.Status
 		if wait > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), wait)
@@ -37,6 +35,8 @@ func newSignerStatusCommand() *cobra.Command {
 		}
 		if !status.HasAnswer() {
 			err = fmt.Errorf("no replica of cluster %q answers", status.Cluster)
+		} else if status.FilterError != nil {
+			return status.FilterError
 		}
 		if !*asJSON {
 			status.WriteText(command.OutOrStdout(), listAll)

@@ -43,8 +43,8 @@ type Admin struct {
 	// view, if set, replaces the registry of a read-only home, with entries that the home has not stored.
 	view      atomic.Pointer[registry.Registry]
 	viewMutex sync.Mutex
-	// statusKeys, unless it is nil, has the only keys that a Status covers.
-	statusKeys map[protocol.KeyID]bool
+	// statusNames and statusChainIDs, unless both are empty, select the only keys that a Status covers.
+	statusNames, statusChainIDs []string
 }
 
 // Open reads the admin home at path. The home of a key holder serves too, except for issuing certificates.
@@ -57,7 +57,12 @@ func Open(path string, options Options) (*Admin, error) {
 		return nil, fmt.Errorf("%s is the read-only home of %v, expected the %q directory that `signer init` wrote",
 			path, adminHome.GetCredential().Subject, DirectoryName)
 	}
-	return &Admin{options: options, home: adminHome, entropy: rand.Reader}, nil
+	return New(adminHome, options), nil
+}
+
+// New is Open for a home that is open already.
+func New(adminHome *home.Home, options Options) *Admin {
+	return &Admin{options: options, home: adminHome, entropy: rand.Reader}
 }
 
 // SetOperator names the operator in the cluster's future claims.

@@ -95,9 +95,20 @@ func (a *Admin) issueCertificates(next *change, subjects ...pki.Subject) ([]*pki
 // IssueNodeCredentials returns a registered credential for each name in nodes, in the order of first appearance. It
 // covers all keys that nodes lists with that name.
 func (a *Admin) IssueNodeCredentials(ctx context.Context, nodes []NodeSpec) ([]client.Credential, error) {
+	return a.IssueSelectedCredentials(ctx, func() ([]NodeSpec, error) { return nodes, nil })
+}
+
+// IssueSelectedCredentials is IssueNodeCredentials for nodes that depend on GetRegistry. While selectNodes runs, that
+// is the cluster's current one, and no other command can change it.
+func (a *Admin) IssueSelectedCredentials(
+	ctx context.Context, selectNodes func() ([]NodeSpec, error),
+) ([]client.Credential, error) {
 	var credentials []client.Credential
-	err := a.registerCertificates(ctx, func(current *registry.Registry, next *change) (err error) {
-		credentials, err = a.addNodeCredentials(current, next, nodes)
+	err := a.registerCertificates(ctx, func(current *registry.Registry, next *change) error {
+		nodes, err := selectNodes()
+		if err == nil {
+			credentials, err = a.addNodeCredentials(current, next, nodes)
+		}
 		return err
 	})
 	if err != nil {

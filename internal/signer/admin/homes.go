@@ -27,7 +27,9 @@ func (a *Admin) CreateAdministratorHome(ctx context.Context, name, path string) 
 func (a *Admin) createStaffHome(ctx context.Context, subject pki.Subject, path string) error {
 	var created *home.Home
 	err := a.registerCertificates(ctx, func(current *registry.Registry, next *change) (err error) {
+		// A home is written before its certificate is registered, so an interrupted command has left only the last step.
 		if isHomeOf(path, subject, current) {
+			created = &home.Home{Path: path}
 			return nil
 		}
 		for _, credential := range current.Credentials {
@@ -46,29 +48,29 @@ func (a *Admin) createStaffHome(ctx context.Context, subject pki.Subject, path s
 		}
 		return created.WriteAuthority(authority)
 	})
-	if err != nil || created == nil {
+	if err != nil {
 		return err
 	}
 	return created.Complete()
 }
 
-// isHomeOf reports whether path is a home of the cluster with an unrevoked certificate of subject's role and name.
+// isHomeOf reports whether path has a registered, unrevoked certificate of subject's role and name.
 func isHomeOf(path string, subject pki.Subject, contents *registry.Registry) bool {
-	existing, err := home.Open(path, nil)
+	text, err := (&home.Home{Path: path}).ReadPrivateFile(home.CredentialFile)
 	if err != nil {
 		return false
 	}
-	own := existing.GetCredential().Subject
-	return own.Role == subject.Role && own.Name == subject.Name &&
-		existing.GetRegistry().Cluster.ID == contents.Cluster.ID && contents.CheckCertificate(own) == nil
+	credential, err := pki.ParseCredential(text)
+	if err != nil {
+		return false
+	}
+	own := credential.Subject
+	return own.Role == subject.Role && own.Name == subject.Name && contents.Credentials[own.Serial].Equal(own) &&
+		contents.CheckCertificate(own) == nil
 }
 
 // OmitCurrentNodes returns nodes without those whose home has a credential that a new one would only replace.
-func (a *Admin) OmitCurrentNodes(
-	ctx context.Context, nodes []NodeSpec, getNodeHome func(node string) string,
-) ([]NodeSpec, error) {
-	// Another home may have revoked a credential.
-	a.synchronize(ctx, noKeys)
+func (a *Admin) OmitCurrentNodes(nodes []NodeSpec, getNodeHome func(node string) string) ([]NodeSpec, error) {
 	contents := a.GetRegistry()
 	groups, err := groupNodeKeys(contents, nodes)
 	isCurrent := map[string]bool{}

@@ -31,13 +31,13 @@ func (a *Admin) ListNodes(ctx context.Context, keys []registry.Key) (nodes, omit
 	return nodes, omitted
 }
 
-// ListNodeKeys returns the names of the keys of the node's latest unrevoked credentials, except removed keys.
-func (a *Admin) ListNodeKeys(node string) (names []string) {
+// MapNodeKeys returns, by node, the names of the keys of its latest unrevoked credentials, except removed keys.
+func (a *Admin) MapNodeKeys() map[string][]string {
 	contents := a.GetRegistry()
-	latest := contents.ListLatestNodeNames()
+	names, latest := map[string][]string{}, contents.ListLatestNodeNames()
 	for _, key := range contents.ListKeys() {
-		if slices.Contains(latest[key.ID()], node) {
-			names = append(names, key.Name)
+		for _, node := range latest[key.ID()] {
+			names[node] = append(names[node], key.Name)
 		}
 	}
 	return names
@@ -76,7 +76,7 @@ func (a *Admin) ListMigratingNodes(
 
 // listRetainedKeys returns the keys of the nodes' latest credentials that one credential has together with a key that
 // moves: one of sourceSubjects, by node name, or a connected one. A name alone does not identify a node, so any other
-// connected credential with that name is an error.
+// key of those credentials is an error: it would either stop on a node that is down now, or go to another node.
 func (a *Admin) listRetainedKeys(
 	ctx context.Context, nodes []nodeKeys, sourceSubjects map[string][]pki.Subject,
 ) (retained []NodeSpec, err error) {
@@ -97,16 +97,13 @@ func (a *Admin) listRetainedKeys(
 				return key.IsUsableBy(subject) &&
 					slices.ContainsFunc(node.keys, func(moving registry.Key) bool { return moving.IsUsableBy(subject) })
 			}
-			isNode := func(link control.Link) bool { return link.Name == name && key.IsUsableBy(link.Subject) }
 			isSameNode := func(link control.Link) bool { return link.Name == name && hasBoth(link.Subject) }
-			switch {
-			case slices.ContainsFunc(sourceSubjects[name], hasBoth), slices.ContainsFunc(listLinks(), isSameNode):
-				retained = append(retained, NodeSpec{name, key.Name})
-			case slices.ContainsFunc(listLinks(), isNode):
+			if !slices.ContainsFunc(sourceSubjects[name], hasBoth) && !slices.ContainsFunc(listLinks(), isSameNode) {
 				return nil, fmt.Errorf("a node %q uses key %q of cluster %q, and may not be the node of key %q: leave out "+
 					"--credentials, and run `haltsafe signer credential issue` there, with --add if it is the same node, or "+
 					"else with another name", name, key.Name, contents.Cluster.Name, node.keys[0].Name)
 			}
+			retained = append(retained, NodeSpec{name, key.Name})
 		}
 	}
 	return retained, nil

@@ -18,14 +18,17 @@ func TestMigratingNodeKeepsItsKeysInTheTargetAndNamesAreNotMerged(t *testing.T) 
 	require.NoError(t, err)
 	_, err = target.admin.importKeys(t.Context(), imports, false)
 	require.NoError(t, err)
-	target.generateKey("foreign")
-	_, err = target.admin.IssueNodeCredentials(t.Context(), []NodeSpec{{"node", "moved"}, {"node", "foreign"}})
-	require.NoError(t, err)
-
-	// Nothing shows that the node uses "foreign": it is not connected, and its source credential lacks that key.
+	target.issueCredential("node", "moved")
 	nodes, _, err := source.admin.ListMigratingNodes(t.Context(), target.admin, []registry.Key{moving})
 	require.NoError(t, err)
 	require.Equal(t, []NodeSpec{{"node", "moving"}, {"node", "moved"}}, nodes)
+
+	// The node is not connected, and its source credential lacks "foreign". It may be down, or be another node.
+	target.generateKey("foreign")
+	_, err = target.admin.IssueNodeCredentials(t.Context(), []NodeSpec{{"node", "moved"}, {"node", "foreign"}})
+	require.NoError(t, err)
+	_, _, err = source.admin.ListMigratingNodes(t.Context(), target.admin, []registry.Key{moving})
+	require.ErrorContains(t, err, `a node "node" uses key "foreign"`)
 
 	// Certificates without an order may be those of two nodes with one name.
 	source.issueCredential("node", "other")

@@ -44,6 +44,8 @@ type Status struct {
 	Replicas        []ReplicaReport `json:"replicas"`
 	Keys            []KeyReport     `json:"keys"`
 	Problems        []Problem       `json:"problems"`
+	// FilterError means that an argument of Admin.FilterStatus selects no key. The status then covers all keys.
+	FilterError error `json:"-"`
 
 	// maySurviveFailure is SurvivesFailure if every node of unknown height is current.
 	maySurviveFailure bool
@@ -96,9 +98,7 @@ func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Stat
 	})
 	a.refreshEarlyReplies(ctx, all, replyTimes)
 	status := newStatus(a.GetRegistry(), all)
-	if a.statusKeys != nil {
-		status.selectKeys(a.statusKeys)
-	}
+	status.FilterError = status.applyFilter(a.GetRegistry(), a.statusNames, a.statusChainIDs)
 	for index, problem := range status.Problems {
 		if problem.Command != "" {
 			status.Problems[index].Command = fmt.Sprintf("haltsafe %s --home '%s'",
@@ -164,6 +164,9 @@ func (a *Admin) waitForStatus(ctx context.Context, isPending func(KeyReport) boo
 		started := time.Now()
 		// The last poll must finish, or it would report every replica as unreachable.
 		status = a.getStatusWithin(context.WithoutCancel(ctx), timeout)
+		if status.FilterError != nil && status.replies.checkMajority() == nil {
+			return status, false
+		}
 		if status.ReplicasReady && !slices.ContainsFunc(status.Keys, isPending) {
 			return status, true
 		}

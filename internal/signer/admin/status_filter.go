@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -12,21 +11,18 @@ import (
 
 // FilterStatus limits every later Status to the named keys and the keys of chainIDs, unless both are empty. A guard
 // needs all keys, so only a read-only Admin may call it, and before any other method.
-func (a *Admin) FilterStatus(ctx context.Context, names, chainIDs []string) error {
-	if len(names)+len(chainIDs) == 0 {
-		return nil
-	}
+func (a *Admin) FilterStatus(names, chainIDs []string) {
 	if !a.options.IsReadOnly {
 		panic("the status of an Admin that can change the cluster must cover every key")
 	}
-	// A second exchange of the registry takes a second at 10,000 keys, and only finds keys that this home lacks.
-	if isNamed, err := findKeyIDs(a.GetRegistry(), names); err == nil && len(chainIDs) == 0 {
-		a.statusKeys = isNamed
+	a.statusNames, a.statusChainIDs = names, chainIDs
+}
+
+// applyFilter takes the registry after the exchange, because another home may have given a name to another key.
+func (s *Status) applyFilter(contents *registry.Registry, names, chainIDs []string) error {
+	if len(names)+len(chainIDs) == 0 {
 		return nil
 	}
-	reader := a.newReader()
-	reader.refreshView(ctx)
-	contents := reader.GetRegistry()
 	isSelected, err := findKeyIDs(contents, names)
 	if err != nil {
 		return err
@@ -42,7 +38,7 @@ func (a *Admin) FilterStatus(ctx context.Context, names, chainIDs []string) erro
 			isSelected[key.ID()] = true
 		}
 	}
-	a.statusKeys = isSelected
+	s.selectKeys(isSelected)
 	return nil
 }
 

@@ -3,10 +3,13 @@ package admin
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -57,12 +60,33 @@ func (a *Admin) refreshView(ctx context.Context) replies {
 	return a.callCurrentMembers(func(index int) (control.Response, error) { return a.readReplica(ctx, index, noKeys) })
 }
 
-// ListKeys returns the keys of this home or, for an observer, those that the replicas have.
-func (a *Admin) ListKeys(ctx context.Context) ([]registry.Key, error) {
-	if a.home.GetCredential().Subject.Role == pki.RoleObserver {
-		if all := a.refreshView(ctx); all.countReachable() == 0 {
-			return nil, all.joinErrors()
+// Synchronize makes GetRegistry include every change that has succeeded in another home, and so precedes the first read
+// of a command. It fails unless a majority answers, and does not wait for the remaining replica. A read-only Admin
+// stores nothing.
+func (a *Admin) Synchronize(ctx context.Context) error {
+	exchange := a.synchronizeReplica
+	if a.options.IsReadOnly {
+		exchange = a.readReplica
+	}
+	for {
+		members := a.GetRegistry().Cluster.Members
+		attempt, cancel := context.WithCancel(ctx)
+		var answerCount atomic.Int32
+		all := a.callEach(func(index int) (control.Response, error) {
+			response, err := exchange(attempt, index, noKeys)
+			if err == nil && protocol.IsMajority(int(answerCount.Add(1)), len(members)) {
+				cancel()
+			}
+			return response, err
+		})
+		if cancel(); slices.Equal(members, a.GetRegistry().Cluster.Members) {
+			return all.checkMajority()
 		}
 	}
-	return a.GetRegistry().ListKeys(), nil
+}
+
+// HasOnlyInitialRegistry reports whether this is an observer's home, which stores no later registry, and no replica has
+// answered.
+func (a *Admin) HasOnlyInitialRegistry() bool {
+	return a.home.GetCredential().Subject.Role == pki.RoleObserver && a.view.Load() == nil
 }
