@@ -18,8 +18,8 @@ func newSignerCheckStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check-stop",
 		Short: "Say whether replicas, nodes or a site can stop without a missed block",
-		Long: "Exits with 0 only if every key would keep a majority, a key holder and a node that asks for the current\n" +
-			"height, and a CometBFT key also an RPC. It stops nothing. All flags together name one set of processes.",
+		Long: "Exits with 0 only if every key would keep a fast majority, a key holder and a node that asks for each\n" +
+			"precommit in time, and a CometBFT key also an RPC. It stops nothing. All flags together name one set of processes.",
 		Example: "  haltsafe signer check-stop --home cluster/admin --replica a --node 'primary-*'\n" +
 			"  haltsafe signer check-stop --home cluster/admin --site 10.0.1.0/24 --wait 2m",
 		Args: cobra.NoArgs,

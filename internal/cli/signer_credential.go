@@ -123,7 +123,8 @@ func installNodeCredentials(
 	nodes []admin.NodeSpec,
 	getNodeHome func(node string) string,
 ) error {
-	return installSelectedCredentials(command, cluster, func() ([]admin.NodeSpec, error) { return nodes, nil }, getNodeHome)
+	selectNodes := func() ([]admin.NodeSpec, error) { return nodes, nil }
+	return installSelectedCredentials(command, cluster, selectNodes, getNodeHome)
 }
 
 // installSelectedCredentials warns of each node that loses a key of its latest credential, or of the replaced file.

@@ -204,7 +204,8 @@ func TestKeyWithPowerAndNoNodeIsNotSigning(t *testing.T) {
 		require.Equal(t, expected, status.Keys[1].Phase)
 		require.True(t, status.ReplicasReady)
 		require.Equal(t, power == 0, status.Ready)
-		require.Regexp(t, []string{"^Yes", "^No"}[power], formatStopCheck(t, StopSpec{Replicas: []string{"w"}}, contents, all))
+		answer := formatStopCheck(t, StopSpec{Replicas: []string{"w"}}, contents, all)
+		require.Regexp(t, []string{"^Yes", "^No"}[power], answer)
 	}
 }
 

@@ -85,8 +85,9 @@ func TestStopCheckOfNativeKeys(t *testing.T) {
 	timeStandby := func(timeliness *protocol.Timeliness) func(replies) {
 		return func(all replies) { all[1].status.Keys[1].Nodes[1].Timeliness = timeliness }
 	}
-	delayWrites := func(index int, milliseconds time.Duration) func(replies) {
-		return func(all replies) { all[index].status.SyncLatency.Recent = milliseconds * time.Millisecond }
+	delayWrites := func(index, milliseconds int) func(replies) {
+		delay := time.Duration(milliseconds) * time.Millisecond
+		return func(all replies) { all[index].status.SyncLatency.Recent = delay }
 	}
 	for index, test := range []struct {
 		spec     StopSpec
@@ -221,7 +222,9 @@ func TestStopCheckOfStockKey(t *testing.T) {
 			}
 			node := &reply.status.Attachments[0]
 			node.Address, node.RPCAddress = attachment.Address, attachment.RPCAddress
-			reply.status.Keys[0].Nodes = []protocol.NodeProgress{{Name: node.Address, Height: 33, Timeliness: newTimeliness(9, 0)}}
+			reply.status.Keys[0].Nodes = []protocol.NodeProgress{
+				{Name: node.Address, Height: 33, Timeliness: newTimeliness(9, 0)},
+			}
 			if index == 1 && edit != nil {
 				edit(reply.status, &attachment)
 			}

@@ -155,6 +155,33 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{alertname="SignerStandbyBehind"}', value: 1}]
 
+  - name: a replica returns, and learns of an old miss only after its first scrape
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", chain_id="hub"}', values: 9+1x160}
+      - {series: 'haltsafe_signer_key_nodes{key="one", chain_id="hub"}', values: 2+0x160}
+      - {series: 'haltsafe_signer_key_fenced{key="one", chain_id="hub"}', values: 0+0x160}
+      - {series: 'haltsafe_signer_key_last_missed_height{key="one", chain_id="hub", instance="a"}', values: 5+0x79 80+0x80}
+      - {series: 'haltsafe_signer_key_last_missed_height{key="one", chain_id="hub", instance="b"}', values: _x32 0 5+0x126}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 22m
+        exp_samples: [{labels: '{alertname="SignerKeysMissedBlocks"}', value: 1}]
+
+  - name: a key that should sign has neither a mark nor a node
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_in_service{key="one"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="SignerKeysHaveNoNode"}', value: 1}]
+
   - name: a proposal is lost
     interval: 15s
     input_series:
