@@ -218,7 +218,13 @@ func (d *deployment) generateKey(cluster string) chain.PublicKey {
 
 func (d *deployment) launchChain(power int) {
 	d.configureChain(power)
-	d.start("outsider", "primary", "standby")
+	if d.isStock && d.processes["main/b"] == nil {
+		// CometBFT exits if no replica is attached to it.
+		d.startWithoutWaiting("standby")
+		d.start("outsider", "primary")
+	} else {
+		d.start("outsider", "primary", "standby")
+	}
 	d.waitForPrecommit()
 	d.waitForReplicas("main")
 }
