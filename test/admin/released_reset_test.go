@@ -17,14 +17,17 @@ import (
 
 const pinWithRelease = "$RELEASED signer pin --stop-signing --home $ADMIN --genesis "
 
+// buildRelease also builds release 0.4.0, in the subdirectory "next".
 var buildRelease = sync.OnceValues(func() (string, error) {
 	directory := filepath.Join(filepath.Dir(executable), "a30c9c97")
-	output, err := exec.Command("bash", "-euo", "pipefail", "-c", `mkdir -p "$0"
+	output, err := exec.Command("bash", "-euo", "pipefail", "-c", `mkdir -p "$0/next"
+		git -C ../.. archive 7df23c41 | tar -x -C "$0/next"
+		go build -C "$0/next" -trimpath -o haltsafe ./cmd/haltsafe
 		git -C ../.. archive a30c9c97 | tar -x -C "$0"
 		go build -C "$0" -trimpath -o haltsafe ./cmd/haltsafe
 		go test -C "$0" -trimpath -vet=off -tags integration -c -o recorder ./test/admin`, directory).CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("build release 0.3.0: %w: %s", err, output)
+		return "", fmt.Errorf("build releases 0.3.0 and 0.4.0: %w: %s", err, output)
 	}
 	return filepath.Join(directory, "haltsafe"), nil
 })
@@ -35,6 +38,7 @@ func launchReleasedChain(t *testing.T, power int, replicas ...string) *deploymen
 	path, err := buildRelease()
 	require.NoError(t, err)
 	d.Export("RELEASED", path)
+	d.Export("PREVIOUS_RELEASE", filepath.Join(filepath.Dir(path), "next", "haltsafe"))
 	d.Export("PATH", filepath.Dir(path)+":"+os.Getenv("PATH"))
 	d.isRecording, d.releasedRecorder = true, filepath.Join(filepath.Dir(path), "recorder")
 	d.startCluster("main", replicas...)
@@ -44,10 +48,16 @@ func launchReleasedChain(t *testing.T, power int, replicas ...string) *deploymen
 	return d
 }
 
-// installUpgrade applies to commands, and to the processes that start afterwards.
+// installUpgrade applies to commands and to every process, except a running replica of cluster main.
 func (d *deployment) installUpgrade() {
 	d.Export("PATH", filepath.Dir(executable)+":"+os.Getenv("PATH"))
 	d.releasedRecorder = ""
+	for _, name := range []string{"outside/a", "outsider", "primary"} {
+		if d.processes[name].kill != nil {
+			d.stop(name)
+			d.start(name)
+		}
+	}
 }
 
 // stopChainForReset replaces the genesis of a chain at which the key has signed height 40.
@@ -57,7 +67,7 @@ func stopChainForReset(t *testing.T) *deployment {
 	return d
 }
 
-// resetChain also installs the upgrade. The running replicas keep release 0.3.0.
+// resetChain also installs the upgrade. The replica of cluster main keeps release 0.3.0.
 func (d *deployment) resetChain() {
 	d.waitForHeight(40)
 	d.replaceGenesis()
@@ -94,8 +104,11 @@ func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := stopChainForReset(t)
 			d.Run(pinWithRelease + "genesis.json")
-			d.confirmPin("main")
 			d.stop("main/a")
+			// The confirmation precedes a rolling upgrade, so a replica of 0.4.0 must keep it.
+			stopReplica := d.Start("previous", "$PREVIOUS_RELEASE signer start --home main/a")
+			d.confirmPin("main")
+			stopReplica()
 			d.start("main/a", "outsider", "primary")
 			d.waitForHeight(5)
 			d.waitForStatus(`(?s)^0 of 1 keys signing.*not\s+signing\s+below\s+height`)

@@ -19,12 +19,12 @@ def check_split():
     other.start(uses_signer=False)
     primary.start(other)
     other.wait_for_blocks(2)
-    cluster.binary = BINARY
-    for name in REPLICA_NAMES:
-        cluster.kill_replicas(name)
-        cluster.start_replicas(name)
-        require_within(lambda: not cluster.get_status()["keys"][0].get("fences"), 60, f"the upgrade of {name}")
-        other.wait_for_blocks(2)
+    for cluster.binary in "7df23c41", BINARY:
+        for name in REPLICA_NAMES:
+            cluster.kill_replicas(name)
+            cluster.start_replicas(name)
+            require_within(lambda: not cluster.get_status()["keys"][0].get("fences"), 60, f"the upgrade of {name}")
+            other.wait_for_blocks(2)
     standby.proxy.on_request = lambda _: time.sleep(0.05)
     standby.start(other)
     require_within(lambda: len(standby.proxy.votes) > 4, 60, "votes of the standby")

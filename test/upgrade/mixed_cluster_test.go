@@ -31,9 +31,9 @@ func (n *stockNetwork) waitForAnyPrecommit(description string) {
 	})
 }
 
-// Replicas of 0.2.0 would not enforce the lock of a precommit that an upgraded replica signs.
-func TestUpgradedReplicaSignsNothingWithSecondRelease(t *testing.T) {
-	n, killCluster := startStockNetwork(t, secondRelease)
+// A replica of 0.3.0 would grant a resume on lost logs, and its upgraded peers would adopt the lease.
+func TestUpgradedReplicaSignsNothingWithThirdRelease(t *testing.T) {
+	n, killCluster := startStockNetwork(t, thirdRelease)
 	n.killReplicas("main", "a")
 	// The killed replica may have precommitted the height in progress.
 	firstHeight := max(getHeight(t, n.getClient(0)), getHeight(t, n.getClient(1))) + 2

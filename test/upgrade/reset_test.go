@@ -4,7 +4,6 @@ package upgrade
 
 import (
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,9 +41,9 @@ func TestRecoveryAfterResetOfSecondReleaseNeedsMarks(t *testing.T) {
 	require.GreaterOrEqual(t, markHeight, 2)
 }
 
-// Release 0.3.0 would drop the fields that it does not know, such as the record of a recovery.
-func TestThirdReleaseRefusesUpgradedHome(t *testing.T) {
-	user := newShell(t, thirdRelease)
+// Release 0.4.0 would sign under an unconfirmed pin, and 0.3.0 would also drop the record of a recovery.
+func TestEarlierReleasesRefuseUpgradedHome(t *testing.T) {
+	user := newShell(t, fourthRelease)
 	user.Run("haltsafe signer init --dir main --replica a=" + user.GetHost(0) + ":26680")
 	installUpgrade(t, user)
 	kill := user.Start("upgraded", "haltsafe signer start --home main/a")
@@ -55,24 +54,10 @@ func TestThirdReleaseRefusesUpgradedHome(t *testing.T) {
 
 	const hashLog = "cat main/a/data/log.? | sha256sum"
 	expectedHash := user.Run(hashLog)
-	installRelease(t, user, thirdRelease)
-	_, err := user.Try("timeout 60 haltsafe signer start --home main/a")
-	require.ErrorContains(t, err, "format version 4, expected 1 to 3")
-	require.Equal(t, expectedHash, user.Run(hashLog))
-}
-
-// A replica of 0.3.0 would grant the resume despite lost logs, and its upgraded peers would adopt the lease.
-func TestCommandLineOfThirdReleaseCannotResumeUpgradedMajority(t *testing.T) {
-	n, killCluster := startStockNetwork(t, thirdRelease)
-	killCluster()
-	n.startReplicas("main", "a")
-	installUpgrade(t, n.Shell)
-	n.startReplicas("main", "b", "w")
-	installRelease(t, n.Shell, thirdRelease)
-	shell.WaitUntil(t, "the released status reads every replica", func() bool {
-		output, _ := n.Try("haltsafe signer status --json --home main/admin | jq 'all(.replicas[]; .reachable)'")
-		return strings.TrimSpace(output) == "true"
-	})
-	_, err := n.Try("haltsafe signer resume --home main/admin --chain-id stock-1 --height 0")
-	require.ErrorContains(t, err, "may only read from a replica of 0.4.0")
+	for _, release := range []string{fourthRelease, thirdRelease} {
+		installRelease(t, user, release)
+		_, err := user.Try("timeout 60 haltsafe signer start --home main/a")
+		require.ErrorContains(t, err, "format version 4, expected 1 to 3")
+		require.Equal(t, expectedHash, user.Run(hashLog))
+	}
 }

@@ -112,7 +112,7 @@ func TestRollingSignerUpgradeMissesNoBlock(t *testing.T) {
 
 // The nodes keep the previous release, since the replicas are upgraded before the halt height.
 func testRollingUpgradeWithNativeKey(t *testing.T) {
-	n := newNetwork(t, thirdRelease)
+	n := newNetwork(t, fourthRelease)
 	u := startReleasedCluster(t, n.Shell, "signer0")
 	for _, home := range replicaHomes[len(upgradeOrder):] {
 		n.startReplica(home)
@@ -126,7 +126,7 @@ func testRollingUpgradeWithNativeKey(t *testing.T) {
 
 // Nodes 0 and 1 have key files, and each key holder has one node of the signer's key.
 func testRollingUpgradeWithStockKey(t *testing.T) {
-	n := newStockNetwork(t, thirdRelease)
+	n := newStockNetwork(t, fourthRelease)
 	initializeCluster(n.Shell, "main", n.GetHost(4))
 	u := startReleasedCluster(t, n.Shell, "main")
 	n.generateKey()

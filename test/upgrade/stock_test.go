@@ -188,9 +188,9 @@ func testReleasedInterchangeFileIsImported(t *testing.T, release string) {
 	n.waitForPrecommit("the importing cluster signs")
 }
 
-// A replica of 0.3.0 does not log a recovery, so it would export or resume the key from an obsolete mark.
+// A recovered key has no log, so a replica of 0.4.0 would sign its old heights for a chain that was reset.
 func TestRecoveryToPreviousReleaseIsRefused(t *testing.T) {
-	n := newStockNetwork(t, thirdRelease)
+	n := newStockNetwork(t, fourthRelease)
 	for index, name := range []string{"main", "next"} {
 		initializeCluster(n.Shell, name, n.GetHost(index))
 		n.startCluster(name)
@@ -202,7 +202,7 @@ func TestRecoveryToPreviousReleaseIsRefused(t *testing.T) {
 		"haltsafe signer recover --home main/admin --to next/admin --prepare"
 	for _, name := range []string{"w", "a", "b"} {
 		_, err := n.Try(recoverKeys)
-		require.ErrorContains(t, err, "replica "+name+" runs a release before 0.4.0")
+		require.ErrorContains(t, err, "replica "+name+" runs release 0.4.0")
 		require.NotContains(t, n.Run("haltsafe key list --home next/admin"), "hub")
 		n.killReplicas("next", name)
 		n.startReplicas("next", name)
@@ -210,9 +210,9 @@ func TestRecoveryToPreviousReleaseIsRefused(t *testing.T) {
 	require.Contains(t, n.Run(recoverKeys), "holds 1 keys")
 }
 
-// A replica of 0.3.0 grants a lease on lost logs, and its upgraded peers adopt that lease.
+// A replica of 0.4.0 takes a reset chain for a launch, and its upgraded peers adopt that lease.
 func TestResumeBesidePreviousReleaseIsRefused(t *testing.T) {
-	n := newStockNetwork(t, thirdRelease)
+	n := newStockNetwork(t, fourthRelease)
 	initializeCluster(n.Shell, "main", n.GetHost(0))
 	n.startCluster("main")
 	n.generateKey()
@@ -227,7 +227,7 @@ func TestResumeBesidePreviousReleaseIsRefused(t *testing.T) {
 	n.startReplicas("main", "a", "w")
 	n.waitForReplicas("main", 3)
 	_, err := n.Try("haltsafe signer resume --home main/admin --chain-id stock-1 --height 4")
-	require.ErrorContains(t, err, "replica b runs a release before 0.4.0")
+	require.ErrorContains(t, err, "replica b runs release 0.4.0")
 }
 
 func (n *stockNetwork) waitForReplicas(cluster string, expectedCount int) {
@@ -235,23 +235,4 @@ func (n *stockNetwork) waitForReplicas(cluster string, expectedCount int) {
 		status, _ := n.Try("haltsafe signer status --json --home " + cluster + "/admin") // fails unless it is ready
 		return strings.Count(status, `"reachable": true`) == expectedCount
 	})
-}
-
-// The command line of 0.3.0 does not read the replicas' record of a recovery.
-func TestPreviousReleaseExportsNoRecoveredKey(t *testing.T) {
-	n := newStockNetwork(t, ".")
-	for index, name := range []string{"main", "next"} {
-		initializeCluster(n.Shell, name, n.GetHost(index))
-		n.startCluster(name)
-	}
-	n.generateKey()
-	n.Run(`haltsafe signer status --home next/admin --wait 120s
-		haltsafe key migrate --home main/admin --to next/admin --prepare`)
-	n.killReplicas("next", "a", "b", "w")
-	n.Run("haltsafe signer recover --home next/admin --to main/admin --prepare")
-	installRelease(t, n.Shell, thirdRelease)
-	_, err := n.Try("haltsafe key export hub --home main/admin --format cometbft " +
-		"--key-file key.json --state-file state.json")
-	require.ErrorContains(t, err, "may only read from a replica of 0.4.0")
-	require.NoFileExists(t, n.Join("key.json"))
 }

@@ -67,21 +67,22 @@ func (a *Admin) planStockArrivals(
 		}
 		if stop := arrival.source.StopHeights[key.ID()]; stop.GetLimit() != current.StopHeights[key.ID()].GetLimit() {
 			next.setStopHeight(current, key.ID(), stop)
-			needsUpgrade = true
 		}
-		sourceRoots[key.ChainID] = arrival.source.StockRoots[key.ChainID]
-	}
-	if err := a.planStockRoots(ctx, next, arrivals, sourceRoots); err != nil {
-		return err
+		root := arrival.source.StockRoots[key.ChainID]
+		sourceRoots[key.ChainID], needsUpgrade = root, needsUpgrade || !root.BlockHash.IsZero()
 	}
 	if !needsEveryReplica {
 		return nil
 	}
 	all := a.sendCommands(ctx, nil, noKeys)
-	if err := checkEveryReplica(all); err != nil || !needsUpgrade {
+	err := checkEveryReplica(all)
+	if err == nil && needsUpgrade {
+		err = a.checkUpgraded(all)
+	}
+	if err != nil {
 		return err
 	}
-	return a.checkUpgraded(all, "record the recovery or the stop height of a stock key")
+	return a.planStockRoots(ctx, next, arrivals, sourceRoots)
 }
 
 // checkFileExport refuses a recovery or reuse of a key that target has exported to a file, whose signer may still run.
@@ -133,7 +134,7 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 	var commands []protocol.Command
 	before := a.sendCommands(ctx, nil, selectKeys(keys...))
 	statuses := before.groupByKey()
-	isUpgraded := a.checkUpgraded(before, "") == nil
+	isUpgraded := a.checkUpgraded(before) == nil
 	for _, arrival := range arrivals {
 		if arrival.transfer != nil && arrival.transfer.Terms.IsNonIncumbentHolder() && !isUpgraded {
 			arrival.transfer = nil
@@ -234,13 +235,13 @@ func describeRetirementRemedy(key registry.Key) string {
 		key.ChainID, key.Name)
 }
 
-// checkUpgraded fails if a replica that has answered is too old to do operation.
-func (a *Admin) checkUpgraded(all replies, operation string) error {
+// checkUpgraded fails if a replica that has answered would not compare a stock chain with the block of its trust root.
+func (a *Admin) checkUpgraded(all replies) error {
 	var errs []error
 	for index, reply := range all {
 		if reply.status != nil && reply.status.ControlVersion < control.Version {
-			errs = append(errs, fmt.Errorf("replica %s runs a release before 0.4.0, which does not %s: upgrade it first",
-				a.GetRegistry().Cluster.Members[index].Name, operation))
+			errs = append(errs, fmt.Errorf("replica %s runs release 0.4.0, which would sign for a chain that was reset "+
+				"under its ID: upgrade it first", a.GetRegistry().Cluster.Members[index].Name))
 		}
 	}
 	return errors.Join(errs...)

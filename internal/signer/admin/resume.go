@@ -169,8 +169,8 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 	survey, hasNodes := chainwatch.VoteSurvey{}, a.GetRegistry().FindAttachedReplicas()
 	signedHeight, watchedKeys := a.readHighestSignedHeight(ctx, keys), a.selectWatchedKeys(keys)
 	for start, awaitsNodes := time.Now(), false; ; {
-		// One replica of 0.3.0 suffices to grant the lease, because its peers adopt it.
-		if err := a.checkUpgraded(a.sendCommands(ctx, nil, noKeys), "refuse a resume on lost logs"); err != nil {
+		// One replica of 0.4.0 suffices to grant the lease, because its peers adopt it.
+		if err := a.checkUpgraded(a.sendCommands(ctx, nil, noKeys)); err != nil {
 			return ResumeResult{}, err
 		}
 		reports, all := a.inspectChain(ctx, spec.ChainID, nil)

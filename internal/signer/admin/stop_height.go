@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -28,12 +27,11 @@ func (a *Admin) SetStopHeight(ctx context.Context, names []string, stop protocol
 				next.setStopHeight(current, key.ID(), own)
 			}
 		}
-		// A stopped key holder could sign before it has learned the entry, and one of release 0.3.0 would never learn it.
+		// A stopped key holder could sign before it has learned the entry.
 		if err := status.replies.joinErrors(); err != nil && stop.Height > 0 {
 			return fmt.Errorf("a stop height needs every replica, so start or replace it: %w", err)
 		}
-		return errors.Join(a.checkUpgraded(status.replies, "know stop heights"),
-			checkMarks(keys, status.replies.groupByKey(), stop.GetLimit()))
+		return checkMarks(keys, status.replies.groupByKey(), stop.GetLimit())
 	})
 	if err != nil {
 		return err

@@ -18,8 +18,8 @@ import (
 const StalledWriteThreshold = time.Second
 
 // Version counts the releases that have added an operation which an earlier one would silently ignore. Release 0.4.0
-// has version 1.
-const Version = 1
+// has version 1, and 0.5.0 has version 2.
+const Version = 2
 
 // Request holds any number of operations. The replica performs them in the order of the fields.
 type Request struct {
@@ -34,7 +34,7 @@ type Request struct {
 	Credential string `json:"credential,omitempty"`
 	// InspectChain is the ID of a stock chain whose RPCs the replica asks for ChainReports.
 	InspectChain string `json:"inspect_chain,omitempty"`
-	// InspectRoot makes those reports say only whether each RPC has this block.
+	// InspectRoot makes those reports say only whether each RPC has this block. Release 0.4.0 ignores it.
 	InspectRoot *chainwatch.TrustRoot `json:"inspect_root,omitempty"`
 	// Commands are answered once they are durable.
 	Commands []protocol.Command `json:"commands,omitempty"`
@@ -64,13 +64,12 @@ type Response struct {
 	Update  *home.Update    `json:"update,omitempty"`
 	Status  *ReplicaStatus  `json:"status,omitempty"`
 	Journal []journal.Entry `json:"journal,omitempty"`
-	// KeyStatuses replaces Status.Keys on a compact connection.
+	// KeyStatuses replaces Status.Keys on the wire.
 	KeyStatuses *protocol.StatusList `json:"key_statuses,omitempty"`
-	// JournalCoverage accompanies Journal, except from a release before 0.4.0.
-	JournalCoverage *journal.Coverage `json:"journal_coverage,omitempty"`
-	JournalExchange *journal.Exchange `json:"journal_exchange,omitempty"`
-	// Audit is nil from a release before 0.4.0.
-	Audit *journal.ReadResult `json:"audit,omitempty"`
+	// JournalCoverage accompanies Journal.
+	JournalCoverage *journal.Coverage   `json:"journal_coverage,omitempty"`
+	JournalExchange *journal.Exchange   `json:"journal_exchange,omitempty"`
+	Audit           *journal.ReadResult `json:"audit,omitempty"`
 
 	ChainReports []chainwatch.Report `json:"chain_reports,omitempty"`
 	// LockHolder describes the other command that has the lock which the request asked for.
@@ -82,7 +81,7 @@ type ReplicaStatus struct {
 	protocol.Status
 	Version string        `json:"version"`
 	Uptime  time.Duration `json:"uptime_ns"`
-	// ControlVersion is the replica's Version constant, and zero from a release before 0.4.0.
+	// ControlVersion is the replica's Version constant.
 	ControlVersion int `json:"control_version,omitempty"`
 	// Location is the host name and the path of the replica's home.
 	Location string `json:"location,omitempty"`

@@ -42,9 +42,8 @@ type Registry struct {
 	// Marks close the slots that native keys have used for a former genesis. No proof can restore them.
 	Marks map[protocol.KeyID]Mark `json:"marks,omitempty"`
 	// StockRoots are those of stock chains.
-	StockRoots  map[string]chainwatch.TrustRoot     `json:"stock_roots,omitempty"`
-	ClaimFloors map[protocol.KeyID]lease.ClaimFloor `json:"claim_floors,omitempty"`
-	// StopHeights are set only once every replica runs release 0.4.0.
+	StockRoots  map[string]chainwatch.TrustRoot        `json:"stock_roots,omitempty"`
+	ClaimFloors map[protocol.KeyID]lease.ClaimFloor    `json:"claim_floors,omitempty"`
 	StopHeights map[protocol.KeyID]protocol.StopHeight `json:"stop_heights,omitempty"`
 }
 

@@ -11,7 +11,7 @@ import (
 // administrator repeats it on the latest homes.
 
 // FirstConfirmedRevision is above every TrustRoot.Revision that those releases have counted. It stands for a flag,
-// because a replica of 0.3.0 drops unknown fields, and the confirmation must precede its upgrade.
+// because a replica of 0.4.0 drops unknown fields, and the confirmation must precede its upgrade.
 const FirstConfirmedRevision = 1 << 32
 
 // UnboundedHeight is the minimum height of a key with an unconfirmed pin.

@@ -44,7 +44,7 @@ func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 	case command.Resume != nil:
 		return holder.ResumeKey(*command.Resume)
 	case command.Retire != nil:
-		// The command line of 0.3.0 does not check this before an export.
+		// A recovery may have arrived since the command has read the status.
 		if command.LeaseReleaseToken != 0 && key.recoveryHeight > 0 && !key.IsRetired(key.GetLatestGroup()) {
 			return fmt.Errorf("key %v cannot leave: no commit has a precommit that it has signed since its recovery",
 				key.PublicKey)

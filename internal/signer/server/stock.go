@@ -64,7 +64,7 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	contents := b.server.home.GetRegistry()
 	change := contents.NewChange()
 	if root != nil {
-		if b.server.hasReleasedPeer() {
+		if b.server.hasPeerOnPreviousRelease() {
 			root.BlockHash = chain.Hash{} // That peer would refuse a signed registry with the field.
 		}
 		change.StockRoots[chainID] = *root
@@ -86,12 +86,12 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	}
 }
 
-// hasReleasedPeer reports whether a replica of release 0.3.0 is connected.
-func (s *server) hasReleasedPeer() bool {
+// hasPeerOnPreviousRelease reports whether a replica of release 0.4.0 is connected.
+func (s *server) hasPeerOnPreviousRelease() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, links := range s.peers {
-		if len(links) > 0 && !links[len(links)-1].connection.IsCompact() {
+		if len(links) > 0 && links[len(links)-1].connection.IsPreviousRelease() {
 			return true
 		}
 	}

@@ -13,9 +13,9 @@ const compactVersion = 4
 // IsCompact reports whether the remote end reads batches, status templates and deltas of the registry.
 func (c *Connection) IsCompact() bool { return c.Version >= compactVersion }
 
-// SendMessages queues frames between a node and a replica: several as one batch, if the remote end reads batches.
+// SendMessages queues frames between a node and a replica: several as one batch.
 func SendMessages[F protocol.Frame](connection *Connection, frames ...F) {
-	if len(frames) > 1 && connection.IsCompact() {
+	if len(frames) > 1 {
 		for _, batch := range protocol.EncodeBatches(frames) {
 			connection.Send(KindBatch, batch)
 		}

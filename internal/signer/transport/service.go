@@ -13,7 +13,7 @@ import (
 const noApplicationProtocolAlert tls.AlertError = 120
 
 // ErrIncompatibleRelease means that the other end is running, but shares no version of a Service with this release.
-var ErrIncompatibleRelease = errors.New("the releases cannot run together: to upgrade from 0.1.0 or 0.2.0, stop " +
+var ErrIncompatibleRelease = errors.New("the releases cannot run together: to upgrade from 0.3.0 or earlier, stop " +
 	"all replicas and Haltsafe nodes, and then start them with the new binary (see docs/operating/upgrading.md)")
 
 // Service is a protocol on a replica's port, with the versions that this release implements. ALPN selects the
@@ -26,10 +26,16 @@ type Service struct {
 
 var (
 	// Signing carries the frames of nodes, and those between replicas.
-	Signing = Service{Name: "haltsafe-signer", MinVersion: 3, MaxVersion: 4}
+	Signing = Service{Name: "haltsafe-signer", MinVersion: 4, MaxVersion: 5}
 	// Administration carries one request of package control, and its response.
-	Administration = Service{Name: "haltsafe-admin", MinVersion: 3, MaxVersion: 4}
+	Administration = Service{Name: "haltsafe-admin", MinVersion: 4, MaxVersion: 5}
 )
+
+// previousReleaseVersion is the MaxVersion of both services in release 0.4.0.
+const previousReleaseVersion = 4
+
+// IsPreviousRelease reports whether the remote end runs release 0.4.0.
+func (c *Connection) IsPreviousRelease() bool { return c.Version == previousReleaseVersion }
 
 // listProtocolNames returns the ALPN names, most preferred first.
 func (s Service) listProtocolNames() []string {

@@ -33,7 +33,7 @@ type TrustRoot struct {
 	// Revision counts the times that the administrator has discarded the validators, or has moved a key here.
 	Revision uint64 `json:"revision"`
 	Height   int64  `json:"height,omitempty"`
-	// BlockHash is zero if a replica of release 0.3.0 has written the root, or was connected at the time. Its JSON name
+	// BlockHash is zero if a release up to 0.4.0 has written the root, or was connected at the time. Its JSON name
 	// sorts after that of Validators, so that it wins the merge against a copy from which that release has dropped it.
 	BlockHash chain.Hash `json:"verified_hash,omitzero"`
 	// Validators is empty until an RPC has shown a block, whose validators are then trusted.

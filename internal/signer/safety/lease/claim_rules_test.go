@@ -153,7 +153,7 @@ func TestPrecommitConfersIncumbencyOnlyWithoutRival(t *testing.T) {
 		f.setPeer(1, func(message *Message) { message.KnowsNonceClaims, message.Terms.TaggedHeight = knowsNonceClaims, 20 })
 		require.Equal(t, knowsNonceClaims, f.terms.IncumbentHeight == 0)
 	}
-	require.False(t, Terms{TaggedHeight: 20}.IsNonIncumbentHolder(), "release 0.3.0 has no IncumbentHeight")
+	require.False(t, Terms{TaggedHeight: 20}.IsNonIncumbentHolder(), "release 0.4.0 has no IncumbentHeight")
 	require.False(t, newFollower(1, 20, "t").terms.IsNonIncumbentHolder(), "the epoch has held no lease")
 }
 

@@ -12,7 +12,7 @@ import (
 // Copies without a lease cannot hear each other, so two tagged claims for one slot would be two signatures. They first
 // hold an election, with precommits whose bytes are equal for every copy. Each period has one height for tagged claims
 // and two pairs of heights for election votes. An epoch votes at one height of each pair, and drops out when a commit
-// has a vote at the other, so each vote halves the rivals. A cluster whose replicas all run release 0.4.0 ends it
+// has a vote at the other, so each vote halves the rivals. A cluster whose replicas all run release 0.5.0 ends it
 // early with a nonce claim.
 const (
 	periodLength = 5

@@ -14,7 +14,7 @@ const (
 )
 
 // Message is one replica's whole state of a key's lease. It is sent to the peers whenever it changes. The JSON
-// names are those that release 0.3.0 reads.
+// names are those that release 0.4.0 reads.
 type Message struct {
 	// InitialMember is zero while the key is retired.
 	InitialMember InitialMember `json:"founder,omitzero"`
@@ -36,9 +36,7 @@ type Message struct {
 	NodeLocks NodeLocks `json:"node_locks,omitzero"`
 	// LaggingNode has asked for nil where the key voted for a block.
 	LaggingNode NodeRequest `json:"lagging_node,omitzero"`
-	// KnowsElections is always true. A replica of 0.3.0 holds no election while a peer with a node omits it.
-	KnowsElections bool `json:"knows_elections,omitempty"`
-	// KnowsNonceClaims is false for release 0.3.0.
+	// KnowsNonceClaims is false for release 0.4.0.
 	KnowsNonceClaims bool `json:"knows_nonce_claims,omitempty"`
 	// RecoveryHeight is the first height whose commit can end the sender's LogSummary.IsRecovering, or zero.
 	RecoveryHeight int64 `json:"recovery_height,omitempty"`
@@ -171,8 +169,7 @@ func (h *Holder) GetMessage() Message {
 		InitialMember: InitialMember{h.replica.Incarnation, h.generation}, EpochConfig: h.epochConfig,
 		HasMajority: h.replica.HasMajority, EpochNumber: h.replica.EpochNumber,
 		Reservation: h.getReservation(), Terms: h.terms, View: h.view, Promotion: h.promotion,
-		NodeVotes: h.nodeVotes, FreedHeight: h.freedHeight, LaggingNode: h.laggingNode, KnowsElections: true,
-		KnowsNonceClaims: true,
+		NodeVotes: h.nodeVotes, FreedHeight: h.freedHeight, LaggingNode: h.laggingNode, KnowsNonceClaims: true,
 	}
 	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
 		message.Log = h.replica.Log

@@ -25,7 +25,7 @@ func (t Terms) confersIncumbency(epoch Epoch, height int64) bool {
 		height <= max(t.FirstLeaseEnd, t.ResumedLeaseEnd) || t.hasWonElection(epoch, height)
 }
 
-// IsNonIncumbentHolder reports whether the epoch's last precommit has not made it the incumbent. Release 0.3.0 would
+// IsNonIncumbentHolder reports whether the epoch's last precommit has not made it the incumbent. Release 0.4.0 would
 // take it for that, and must not inherit such a lease. The terms of that release have no LastPrecommit.
 func (t Terms) IsNonIncumbentHolder() bool {
 	return t.LastPrecommit.Height > 0 && t.TaggedHeight > 0 && !t.isIncumbent(t.TaggedHeight)

@@ -10,15 +10,15 @@ import (
 // A nonce claim shortens the election. It is a precommit with the same sign bytes for every copy, which each epoch
 // signs with its own ed25519 nonce. A commit holds one signature for each key, and so selects one epoch.
 //
-// A forgotten copy on an earlier release must sign nothing in that slot. Release 0.3.0 signs no odd height after Length
-// commits without any precommit of the key. Release 0.2.0 signs one only after its claim at the height before, which
-// needs one more such commit. So a nonce claim is at an odd height, exactly nonceClaimDistance above the key's last
-// precommit. A copy that has missed that height casts election votes until a commit has one at an odd height, and then
-// waits for the next. spec/nonceclaim.pml models the rules.
+// A forgotten copy on an earlier release must sign nothing in that slot. Releases 0.3.0 and 0.4.0 sign no odd height
+// after Length commits without any precommit of the key. Release 0.2.0 signs one only after its claim at the height
+// before, which needs one more such commit. So a nonce claim is at an odd height, exactly nonceClaimDistance above the
+// key's last precommit. A copy that has missed that height casts election votes until a commit has one at an odd
+// height, and then waits for the next. spec/nonceclaim.pml models the rules.
 const (
 	nonceClaimDistance = Length + 2
 	// nonceClaimNanosecond is the fraction of a second that marks a nonce claim's timestamp. It differs from that of an
-	// election vote, which release 0.3.0 counts as an absence.
+	// election vote, which releases 0.3.0 and 0.4.0 count as an absence.
 	nonceClaimNanosecond = electionNanosecond + 1
 	// NonceClaimLength is about the most blocks after which a key that has lost its tag has a lease by a nonce claim.
 	NonceClaimLength = 42
@@ -35,7 +35,7 @@ func IsNonceClaimTimestamp(timestamp int64) bool {
 // GetClaimSalt returns the epoch's salt for the ClaimSigner. Like the tag, it is never stored.
 func (h *Holder) GetClaimSalt() uint64 { return uint64(h.getTagEpoch()) }
 
-// canShortenElection requires that every peer, even a stopped one, has been heard on release 0.4.0. One on 0.3.0 would
+// canShortenElection requires that every peer, even a stopped one, has been heard on release 0.5.0. One on 0.4.0 would
 // stop the key for a nonce claim, and take its winner for the incumbent.
 func (h *Holder) canShortenElection() bool {
 	for index, message := range h.peers[:h.replica.Count] {
@@ -46,7 +46,7 @@ func (h *Holder) canShortenElection() bool {
 	return true
 }
 
-// isNonceClaimHeight needs the Length commits before height-1 in Absent. A peer on 0.3.0 supplies votes without
+// isNonceClaimHeight needs the Length commits before height-1 in Absent. A peer on 0.4.0 supplies votes without
 // LastPrecommit.
 func (t Terms) isNonceClaimHeight(votes []ElectionCommit, height int64) bool {
 	return height%2 == 1 && t.LastPrecommit.Height == height-nonceClaimDistance && !hasRecentVote(votes, height)

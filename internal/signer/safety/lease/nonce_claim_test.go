@@ -36,7 +36,7 @@ func (n *network) countNonceClaims() (count int) {
 	return count
 }
 
-// runEarlierRelease makes the lease messages of the replica at index those of release 0.3.0.
+// runEarlierRelease makes the lease messages of the replica at index those of release 0.4.0.
 func (n *network) runEarlierRelease(index int) {
 	n.IsHeld = func(_, _ *signertest.Process) bool {
 		for _, envelope := range n.InFlight {

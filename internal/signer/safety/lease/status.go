@@ -23,7 +23,7 @@ type Status struct {
 	LeaseRelease *LeaseRelease `json:"surrender,omitempty"`
 	Log          LogSummary    `json:"log,omitzero"`
 	// NonIncumbentLeaseRelease replaces LeaseRelease if Terms.IsNonIncumbentHolder, so that the command line of
-	// release 0.3.0 cannot pass that lease to replicas of its own release.
+	// release 0.4.0 cannot pass that lease to replicas of its own release.
 	NonIncumbentLeaseRelease *LeaseRelease `json:"non_incumbent_lease_release,omitempty"`
 }
 
