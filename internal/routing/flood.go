@@ -100,7 +100,7 @@ func (r *Router) handleFlooded(from *mesh.Peer, message *signedMessage) error {
 	}
 	if !budget.mayBeReplayed {
 		for _, validator := range message.origin.Validators {
-			r.table.setReversePeer(newTarget(validator, message.origin.Node), from)
+			r.table.setReversePeer(validator, message.origin.Node, from)
 		}
 	}
 	r.feeds.MarkUseful(from, mesh.ProtocolRouting, 1)

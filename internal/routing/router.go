@@ -110,11 +110,11 @@ func (r *Router) Send(message Message) error {
 		return err
 	}
 	r.acceptMessage(signed)
-	for _, to := range r.table.listAnnounced(getPrefix(message.To)) {
-		if message.To == (chain.Address{}) || r.table.routes[to].isOwn {
+	for _, to := range r.table.listRemoteNodes(message.To) {
+		if message.To == (chain.Address{}) {
 			continue
 		}
-		first, kind := r.table.findReversePeer(to), kindReversed
+		first, kind := r.table.findReversePeer(message.To, to), kindReversed
 		if first == nil {
 			first, kind = r.table.drawNextHop(to, nil), kindDirected
 		}
@@ -184,7 +184,7 @@ func (r *Router) handleDirected(from *mesh.Peer, key forwardingKey, remainingHop
 		return err
 	}
 	r.forwarded.Add(key, struct{}{})
-	next := r.table.findReversePeer(key.target)
+	next := r.table.findReversePeer(message.To, key.target)
 	if key.kind != kindReversed || next == nil || next == from {
 		next = r.table.drawNextHop(key.target, from)
 	}

@@ -30,8 +30,6 @@ const (
 	// An announcement is a list of targets, each followed by its distance (1 byte).
 	announcedRouteBytes  = 9
 	maxAnnouncementBytes = maxPeerRoutes * announcedRouteBytes
-	// reversePathLifetime is how long the path of a flood leads back to its origin.
-	reversePathLifetime = 6 * time.Second
 )
 
 // target is one node of one validator: the first 4 bytes of the address, and those of the node's ID.
@@ -45,7 +43,7 @@ func getPrefix(validator chain.Address) uint32 { return binary.BigEndian.Uint32(
 func (t target) getPrefix() uint32             { return uint32(t >> 32) }
 
 // route is what is known of one target. Nothing proves a distance, so a lying peer can attract messages and drop them.
-// The reverse path is the defense: a node is on it only if it has delivered the target's flood first.
+// reversePaths is the defense.
 type route struct {
 	// distances is indexed by mesh.Peer.Index, and is one more than the peer's own, or zero for none.
 	distances []byte
@@ -54,8 +52,7 @@ type route struct {
 	// heldDistance is the highest distance that may be announced during a hold-down, and otherwise zero.
 	heldDistance                 byte
 	isOwn, isChanged, isOutsider bool
-	reversePeer                  *mesh.Peer
-	reverseExpiry, grownAt       time.Duration
+	grownAt                      time.Duration
 }
 
 // table is a distance-vector table.
@@ -75,6 +72,7 @@ type table struct {
 	announcementTimer      *mesh.Timer
 	// holdDowns is oldest first.
 	holdDowns []holdDown
+	reversePaths
 }
 
 type holdDown struct {
@@ -84,6 +82,7 @@ type holdDown struct {
 
 func newTable(m *mesh.Mesh) *table {
 	t := &table{mesh: m, routes: map[target]*route{}, announcedTargets: map[uint32][]target{}}
+	t.reversePaths.byValidator = map[chain.Address][]reversePath{}
 	t.announcementTimer = m.NewTimer(t.announceChanges)
 	return t
 }
@@ -275,20 +274,6 @@ func (t *table) setAnnounced(to target, distance byte) {
 
 // listAnnounced returns the known nodes of the validator with prefix. The result is valid until the next announcement.
 func (t *table) listAnnounced(prefix uint32) []target { return t.announcedTargets[prefix] }
-
-func (t *table) setReversePeer(to target, peer *mesh.Peer) {
-	if known := t.routes[to]; known != nil {
-		known.reversePeer, known.reverseExpiry = peer, t.mesh.Now()+reversePathLifetime
-	}
-}
-
-// findReversePeer returns the peer that delivered the target's last flood first, or nil.
-func (t *table) findReversePeer(to target) *mesh.Peer {
-	if known := t.routes[to]; known != nil && t.mesh.Now() < known.reverseExpiry && known.reversePeer.IsUsable() {
-		return known.reversePeer
-	}
-	return nil
-}
 
 // drawNextHop returns one of the nearest usable peers to a target other than excluded, or nil. It draws by power, so
 // that a repeated message is unlikely to meet a faulty node each time.

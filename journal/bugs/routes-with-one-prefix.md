@@ -9,6 +9,9 @@
 **Fix:** The list holds only the routes that the node itself announces, of which there are at most nine, so the work is linear. A message with more
 routes than an honest node sends in one is refused.
 
-**What remains:** A peer can still change routes as fast as its link allows, and eight invented routes of a validator keep a later real one from being announced.
+**A second fault**, from the same model's leads: eight invented routes of a validator keep a later real one from being announced, and the reverse path of a flood
+was a field of the route. Attestations then never reached a restarted node beyond its own peers. Reverse paths are now kept apart, by the full address that the flood proves.
 
-**Test:** `TestRoutesWithOnePrefixLeaveShortLists`.
+**What remains:** A peer can still change routes as fast as its link allows. Invented routes can still keep claims and evidence from a proposer that has sent no flood.
+
+**Tests:** `TestRoutesWithOnePrefixLeaveShortLists`, `TestAnswerReachesNodeThatInventedRoutesKeepOut`.
