@@ -68,8 +68,8 @@ func (s *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error
 	case height > s.Height+1:
 		return subject, fmt.Errorf("evidence has height %d, expected at most %d", height, s.Height+1)
 	case s.isEvidenceExpired(height):
-		return subject, fmt.Errorf("%w: height %d is more than %d blocks old", ErrStaleEvidence, height,
-			s.Params.MaxEvidenceAgeBlocks)
+		return subject, fmt.Errorf("%w: height %d is more than %d blocks old, or below initial_height",
+			ErrStaleEvidence, height, s.Params.MaxEvidenceAgeBlocks)
 	case !found:
 		return subject, fmt.Errorf("evidence names %v, which was not a validator at height %d", address, height)
 	case subject.isPunished(height):

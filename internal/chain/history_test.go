@@ -158,3 +158,17 @@ func TestNewBlockSizeKeepsTheEvidenceAge(t *testing.T) {
 		require.Equal(t, isExpired, err != nil, "rules version %d: %v", rules, err)
 	}
 }
+
+func TestOffenseBelowTheInitialHeightIsStale(t *testing.T) {
+	genesis := chaintest.NewChain(100).Genesis
+	genesis.InitialHeight = 50
+	state, err := genesis.NewState()
+	require.NoError(t, err)
+	for range 3 {
+		_, err = state.CheckEvidenceSubject(newUnsignedEvidence(state.Validators.At(0), 49))
+		require.ErrorIs(t, err, chain.ErrStaleEvidence)
+		_, err = state.CheckEvidenceSubject(newUnsignedEvidence(state.Validators.At(0), 50))
+		require.NoError(t, err)
+		state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
+	}
+}
