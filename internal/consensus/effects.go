@@ -33,7 +33,8 @@ type BuildBlock struct {
 	Proposer chain.Address
 	// UseEarliestTime asks for the time just after the previous block's, which every clock accepts.
 	UseEarliestTime bool
-	// TimedOutRoundCount is the number of earlier rounds of Height in which a timeout expired.
+	// TimedOutRoundCount is the number of earlier rounds of Height in which a timeout expired, or, if that is more, of
+	// its failed proposals from the freeProposalCount-th on.
 	TimedOutRoundCount int
 }
 

@@ -76,6 +76,9 @@ type heightState struct {
 	decision                       *decision
 	timeoutSteps, silentRoundCount int
 	timedOutRoundCount             int
+	// failedProposalCount counts the earlier rounds that had a proposal, the last of which arrived at lastProposedAt.
+	failedProposalCount int
+	lastProposedAt      time.Duration
 	// refusedRoundCount counts the rounds in which others prevoted nil for a block that this node found timely.
 	refusedRoundCount int
 	schedule          schedule

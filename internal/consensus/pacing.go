@@ -9,6 +9,10 @@ const (
 	remainingLagPercent = 40
 	// maxSlowLagIntervals is how far slow signers may put the chain behind its schedule.
 	maxSlowLagIntervals = 3
+	// Rounds whose proposal is rejected wait for no timeout, and each stores a block. After freeProposalCount failed
+	// proposals of a height, further ones are therefore smaller, and an interval of up to maxProposalSpacing apart.
+	freeProposalCount  = 4
+	maxProposalSpacing = time.Second
 )
 
 // schedule says when the block of a height is due, on this node's monotonic clock.
@@ -38,7 +42,14 @@ func (s *schedule) follow(previous schedule, proposedAt instant) {
 	}
 }
 
-func (m *Machine) getDueTime() time.Duration { return max(m.round.startedAt, m.height.schedule.dueAt) }
+func (m *Machine) getDueTime() time.Duration {
+	height := &m.height
+	dueAt := max(m.round.startedAt, height.schedule.dueAt)
+	if height.failedProposalCount >= freeProposalCount {
+		dueAt = max(dueAt, height.lastProposedAt+min(height.schedule.interval, maxProposalSpacing))
+	}
+	return dueAt
+}
 
 // getLatePrecommitDeadline returns the time until which a proposer waits for the rest of the previous commit. The
 // long window applies only to regular signers, so one that is often late cannot slow the chain. With isOwnWait unset,

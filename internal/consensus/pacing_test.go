@@ -296,3 +296,19 @@ func TestProposersThatFailTogetherCostOneTimeout(t *testing.T) {
 	node.takeRequest(0, chain.StepPrecommit, nilBlock)
 	node.takeRequest(1, chain.StepPrevote, nilBlock)
 }
+
+func TestRejectedProposalsBecomeRareAndSmall(t *testing.T) {
+	node := newTestNode(t, newTestNode(t, nonProposer).validators.ProposerAt(freeProposalCount))
+	others := slices.DeleteFunc([]int{0, 1, 2, 3}, func(index int) bool { return index == node.machine.keys[0].index })
+	for round := range int32(freeProposalCount) {
+		node.receiveProposal(round, blockX, noRound)
+		node.receiveVotes(round, chain.StepPrevote, nilBlock, others...)
+		node.effects = nil
+		node.receiveVotes(round, chain.StepPrecommit, nilBlock, others...)
+	}
+	require.EqualValues(t, freeProposalCount, node.machine.round.number)
+	node.advanceClock(maxProposalSpacing - time.Millisecond)
+	requireNoEffect[BuildBlock](node)
+	node.advanceClock(time.Millisecond)
+	require.Equal(t, 1, takeEffect[BuildBlock](node).TimedOutRoundCount)
+}

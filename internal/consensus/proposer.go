@@ -37,7 +37,7 @@ func (m *Machine) propose(key *ownKey) {
 		useEarliestTime := height.refusedRoundCount >= maxRefusedRounds
 		m.emit(BuildBlock{
 			Height: height.number, Round: round.number, Proposer: key.address, UseEarliestTime: useEarliestTime,
-			TimedOutRoundCount: height.timedOutRoundCount,
+			TimedOutRoundCount: max(height.timedOutRoundCount, height.failedProposalCount+1-freeProposalCount),
 		})
 	}
 }

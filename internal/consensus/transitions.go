@@ -143,6 +143,9 @@ func (m *Machine) skipToRound(trigger *chain.VoteGroup) {
 func (m *Machine) enterRound(number int32, certificate chain.Certificate, trigger *chain.VoteGroup) {
 	height := &m.height
 	maps.DeleteFunc(height.votes, func(round int32, _ *roundVotes) bool { return round < number-retainedRounds })
+	if number > 0 && m.round.proposedAt.isSet {
+		height.failedProposalCount, height.lastProposedAt = height.failedProposalCount+1, m.round.proposedAt.at
+	}
 	m.round = roundState{number: number, startedAt: m.now, certificate: certificate}
 	for _, key := range m.keys {
 		key.round = keyRound{step: chain.StepProposal}
