@@ -82,7 +82,7 @@ type holdDown struct {
 
 func newTable(m *mesh.Mesh) *table {
 	t := &table{mesh: m, routes: map[target]*route{}, announcedTargets: map[uint32][]target{}}
-	t.reversePaths.byValidator = map[chain.Address][]reversePath{}
+	t.byValidator = map[chain.Address][]reversePath{}
 	t.announcementTimer = m.NewTimer(t.announceChanges)
 	return t
 }
