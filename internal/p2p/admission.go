@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
 // simultaneousDialWindow is how far apart two connections to one peer may be established and still
@@ -36,8 +34,8 @@ func (h *Host) admit(conn *connection) bool {
 		return false
 	case errors.Is(refusal, errSharedKey):
 		h.warnings.Do(func() { h.logger.Warn("refused peer", "peer", conn.ID, "reason", refusal) })
-		existing.sendControl(&p2ppb.Control{HasIdentityConflict: true})
-		conn.sendControl(&p2ppb.Control{HasIdentityConflict: true})
+		existing.sendIdentityConflict(conn)
+		conn.sendIdentityConflict(existing)
 		conn.refuse(refusal)
 		return false
 	case errors.Is(refusal, errDeclined):

@@ -1,14 +1,20 @@
 package p2p
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
 const (
 	maxDisplacedIncarnations = 64
+	maxCloneProofs           = 256
+	maxCloneProofBytes       = 128
 	// conflictReportDuration exceeds every redial interval, so a report lasts while the conflict does.
 	conflictReportDuration = 30 * time.Second
 )
@@ -27,7 +33,45 @@ func (c *connection) inheritIncarnations(existing *connection) {
 	c.displacedIncarnations = displaced[max(0, len(displaced)-maxDisplacedIncarnations):]
 }
 
-func (h *Host) reportIdentityConflict(reporter *connection) {
+// sendIdentityConflict tells the peer of rival, which has the same node key.
+func (c *connection) sendIdentityConflict(rival *connection) {
+	conflict := &p2ppb.IdentityConflict{Rival: rival.incarnation}
+	if proof := rival.cloneProof.Load(); proof.SizeVT() <= maxCloneProofBytes {
+		conflict.RivalProof = proof
+	}
+	c.sendControl(&p2ppb.Control{IdentityConflict: conflict})
+}
+
+func (h *Host) getCloneSignBytes(proof *p2ppb.CloneProof) []byte {
+	signBytes := binary.BigEndian.AppendUint64(chain.NewSigningDomain("node-clone/1", h.hello.ChainId), proof.Author)
+	return binary.BigEndian.AppendUint64(signBytes, proof.Rival)
+}
+
+// exchangeCloneProofs verifies the rival's proof, and gives reporter one for the rival: at once or, if it has refused
+// this process, in the next hello.
+func (h *Host) exchangeCloneProofs(reporter *connection, conflict *p2ppb.IdentityConflict) {
+	own := &p2ppb.CloneProof{Author: h.hello.Incarnation, Rival: conflict.Rival}
+	var signature chain.Signature
+	if proof := conflict.RivalProof; proof.GetRival() == own.Author && proof.GetAuthor() != own.Author &&
+		chain.CopyExact("signature", signature[:], proof.GetSignature()) == nil &&
+		chain.PublicKey(h.id).Verify(h.getCloneSignBytes(proof), signature) {
+		h.cloneProvenAt.Store(new(time.Now()))
+	}
+	signature = h.Sign(h.getCloneSignBytes(own))
+	own.Signature = signature[:]
+	h.cloneProofs.Add(reporter.ID, own)
+	reporter.sendControl(&p2ppb.Control{CloneProof: own})
+}
+
+// HasClone reports whether another process has recently proven that it runs with this node's key. Unlike
+// GetIdentityConflict, no peer can make it true.
+func (h *Host) HasClone() bool {
+	provenAt := h.cloneProvenAt.Load()
+	return provenAt != nil && time.Since(*provenAt) <= conflictReportDuration
+}
+
+func (h *Host) reportIdentityConflict(reporter *connection, conflict *p2ppb.IdentityConflict) {
+	h.exchangeCloneProofs(reporter, conflict)
 	description := fmt.Sprintf("peer %v reports that %v, so only one of them gets its messages: "+
 		"give each node the node key of a home of its own from `haltsafe node init`", reporter.ID, errSharedKey)
 	h.identityConflict.Store(&identityConflict{description, time.Now()})

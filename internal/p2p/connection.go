@@ -57,6 +57,8 @@ type connection struct {
 	sentCredential []byte
 	// displacedIncarnations are earlier processes with the peer's key whose connections were replaced.
 	displacedIncarnations []uint64
+	// cloneProof is the peer's last, unverified.
+	cloneProof atomic.Pointer[p2ppb.CloneProof]
 
 	queue     sendQueue
 	queued    chan struct{}

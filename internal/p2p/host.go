@@ -75,6 +75,9 @@ type Host struct {
 	verifiedEndorsements *lru.Cache[string, chain.Address]
 	// identityConflict is the last report that another process uses this node's key.
 	identityConflict atomic.Pointer[identityConflict]
+	// cloneProvenAt is the time of the last proof of that, and cloneProofs has this process's own for each reporter.
+	cloneProvenAt atomic.Pointer[time.Time]
+	cloneProofs   *lru.Cache[ID, *p2ppb.CloneProof]
 
 	bookFile        addressBookFile
 	tlsConfig       *tls.Config
@@ -135,6 +138,7 @@ func New(options Options) (*Host, error) {
 		},
 	}
 	host.verifiedEndorsements, _ = lru.New[string, chain.Address](maxCachedEndorsements)
+	host.cloneProofs, _ = lru.New[ID, *p2ppb.CloneProof](maxCloneProofs)
 	host.bans, _ = simplelru.NewLRU[ID, time.Time](maxBannedPeers, nil) // It fails only for a size below 1.
 	host.pacer = newPacer(host)
 	host.topology = newMeshTopology(host)

@@ -97,8 +97,10 @@ func (c *connection) handleControl(payload []byte) error {
 		c.host.logger.Warn("peer closed the connection", "peer", c.ID, "reason",
 			fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
 		c.close(errRefused)
-	case control.HasIdentityConflict:
-		c.host.reportIdentityConflict(c)
+	case control.IdentityConflict != nil:
+		c.host.reportIdentityConflict(c, control.IdentityConflict)
+	case control.CloneProof != nil:
+		c.cloneProof.Store(control.CloneProof)
 	case control.Ping != 0:
 		c.sendControl(&p2ppb.Control{Pong: control.Ping, PongClock: int64(c.host.getUptime())})
 	case control.Pong != 0:

@@ -116,7 +116,7 @@ func (r *Router) passFlood(from *mesh.Peer, message *signedMessage, recipients [
 		remainingHops = maxDistance
 	}
 	for _, to := range recipients {
-		if to != from && to.ID != message.origin.Node {
+		if to != from && message.mayBeNewTo(to) {
 			r.sendMessage(to, kindFlooded, 0, remainingHops, message)
 		}
 	}
@@ -131,6 +131,9 @@ func (r *Router) passFlood(from *mesh.Peer, message *signedMessage, recipients [
 	}
 	r.retained = append(r.retained, retainedFlood{message, r.mesh.Now()})
 }
+
+// mayBeNewTo is true for a veto even at its origin's node ID, which the image of a whole machine shares.
+func (m *signedMessage) mayBeNewTo(peer *mesh.Peer) bool { return m.IsVeto || peer.ID != m.origin.Node }
 
 func (r *Router) expireFloods() {
 	r.retained = slices.DeleteFunc(r.retained, func(retained retainedFlood) bool {
@@ -171,7 +174,7 @@ func (t topic) SendMissing(to *mesh.Peer, inventory []byte) error {
 		return err
 	}
 	for _, retained := range t.retained {
-		if id := retained.getID(); to.HasWindow() && to.ID != retained.origin.Node && !bytes.Contains(inventory, id[:]) {
+		if id := retained.getID(); to.HasWindow() && retained.mayBeNewTo(to) && !bytes.Contains(inventory, id[:]) {
 			t.sendMessage(to, kindFlooded, 0, 0, retained.signedMessage)
 		}
 	}

@@ -39,7 +39,9 @@ type Hello struct {
 	// Appoints the receiver as the sender's sentry.
 	Appointment *Appointment `protobuf:"bytes,11,opt,name=appointment,proto3" json:"appointment,omitempty"`
 	// An encoded Credential.
-	Credential    []byte `protobuf:"bytes,12,opt,name=credential,proto3" json:"credential,omitempty"`
+	Credential []byte `protobuf:"bytes,12,opt,name=credential,proto3" json:"credential,omitempty"`
+	// The sender's proof for the process that the receiver has last named to it, if any.
+	CloneProof    *CloneProof `protobuf:"bytes,13,opt,name=clone_proof,json=cloneProof,proto3" json:"clone_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,130 @@ func (x *Hello) GetCredential() []byte {
 	return nil
 }
 
+func (x *Hello) GetCloneProof() *CloneProof {
+	if x != nil {
+		return x.CloneProof
+	}
+	return nil
+}
+
+// CloneProof shows that two processes with one node key have run at once: no process can name a later one's incarnation.
+type CloneProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The incarnations of the author and of the other process.
+	Author uint64 `protobuf:"fixed64,1,opt,name=author,proto3" json:"author,omitempty"`
+	Rival  uint64 `protobuf:"fixed64,2,opt,name=rival,proto3" json:"rival,omitempty"`
+	// By the node's key.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloneProof) Reset() {
+	*x = CloneProof{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloneProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloneProof) ProtoMessage() {}
+
+func (x *CloneProof) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloneProof.ProtoReflect.Descriptor instead.
+func (*CloneProof) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CloneProof) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *CloneProof) GetRival() uint64 {
+	if x != nil {
+		return x.Rival
+	}
+	return 0
+}
+
+func (x *CloneProof) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// IdentityConflict says that another running process has connected to the sender with the receiver's node key.
+type IdentityConflict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rival uint64                 `protobuf:"fixed64,1,opt,name=rival,proto3" json:"rival,omitempty"`
+	// The last one that the sender has from that process.
+	RivalProof    *CloneProof `protobuf:"bytes,2,opt,name=rival_proof,json=rivalProof,proto3" json:"rival_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentityConflict) Reset() {
+	*x = IdentityConflict{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentityConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentityConflict) ProtoMessage() {}
+
+func (x *IdentityConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentityConflict.ProtoReflect.Descriptor instead.
+func (*IdentityConflict) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IdentityConflict) GetRival() uint64 {
+	if x != nil {
+		return x.Rival
+	}
+	return 0
+}
+
+func (x *IdentityConflict) GetRivalProof() *CloneProof {
+	if x != nil {
+		return x.RivalProof
+	}
+	return nil
+}
+
 // Credential proves the keys by whose summed power a node ranks. It says nothing about their votes.
 type Credential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +280,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +292,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +305,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{1}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Credential) GetGrants() []*Grant {
@@ -204,7 +330,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +342,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +355,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{2}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetEndorsement() []byte {
@@ -266,7 +392,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +404,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +417,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{3}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Appointment) GetNode() []byte {
@@ -332,7 +458,7 @@ type AddressRecord struct {
 
 func (x *AddressRecord) Reset() {
 	*x = AddressRecord{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +470,7 @@ func (x *AddressRecord) String() string {
 func (*AddressRecord) ProtoMessage() {}
 
 func (x *AddressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +483,7 @@ func (x *AddressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressRecord.ProtoReflect.Descriptor instead.
 func (*AddressRecord) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddressRecord) GetId() []byte {
@@ -407,7 +533,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +545,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +558,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{5}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Referral) GetRecord() *AddressRecord {
@@ -459,7 +585,7 @@ type Referrals struct {
 
 func (x *Referrals) Reset() {
 	*x = Referrals{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +597,7 @@ func (x *Referrals) String() string {
 func (*Referrals) ProtoMessage() {}
 
 func (x *Referrals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +610,7 @@ func (x *Referrals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referrals.ProtoReflect.Descriptor instead.
 func (*Referrals) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{6}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Referrals) GetReferrals() [][]byte {
@@ -501,9 +627,10 @@ type Control struct {
 	Ping int64 `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
 	Pong int64 `protobuf:"varint,2,opt,name=pong,proto3" json:"pong,omitempty"`
 	// Why the sender closes the connection.
-	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Another running process has connected to the sender with the receiver's node key.
-	HasIdentityConflict bool `protobuf:"varint,7,opt,name=has_identity_conflict,json=hasIdentityConflict,proto3" json:"has_identity_conflict,omitempty"`
+	Refusal          string            `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	IdentityConflict *IdentityConflict `protobuf:"bytes,16,opt,name=identity_conflict,json=identityConflict,proto3" json:"identity_conflict,omitempty"`
+	// Answers identity_conflict.
+	CloneProof *CloneProof `protobuf:"bytes,17,opt,name=clone_proof,json=cloneProof,proto3" json:"clone_proof,omitempty"`
 	// With pong, the sender's own monotonic clock.
 	PongClock         int64 `protobuf:"varint,8,opt,name=pong_clock,json=pongClock,proto3" json:"pong_clock,omitempty"`
 	RequestsReferrals bool  `protobuf:"varint,15,opt,name=requests_referrals,json=requestsReferrals,proto3" json:"requests_referrals,omitempty"`
@@ -520,7 +647,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +659,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +672,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{7}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Control) GetPing() int64 {
@@ -569,11 +696,18 @@ func (x *Control) GetRefusal() string {
 	return ""
 }
 
-func (x *Control) GetHasIdentityConflict() bool {
+func (x *Control) GetIdentityConflict() *IdentityConflict {
 	if x != nil {
-		return x.HasIdentityConflict
+		return x.IdentityConflict
 	}
-	return false
+	return nil
+}
+
+func (x *Control) GetCloneProof() *CloneProof {
+	if x != nil {
+		return x.CloneProof
+	}
+	return nil
 }
 
 func (x *Control) GetPongClock() int64 {
@@ -634,7 +768,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +780,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[8]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +793,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{8}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkReport) GetClock() int64 {
@@ -704,7 +838,7 @@ type AddressBookFile struct {
 
 func (x *AddressBookFile) Reset() {
 	*x = AddressBookFile{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +850,7 @@ func (x *AddressBookFile) String() string {
 func (*AddressBookFile) ProtoMessage() {}
 
 func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[9]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +863,7 @@ func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBookFile.ProtoReflect.Descriptor instead.
 func (*AddressBookFile) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{9}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddressBookFile) GetVersion() uint32 {
@@ -757,7 +891,7 @@ var File_internal_p2p_p2ppb_p2p_proto protoreflect.FileDescriptor
 
 const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\x83\x03\n" +
+	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\xbe\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmax_version\x18\x01 \x01(\rR\n" +
 	"maxVersion\x12\x1f\n" +
@@ -773,7 +907,18 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\vappointment\x18\v \x01(\v2\x19.haltsafe.p2p.AppointmentR\vappointment\x12\x1e\n" +
 	"\n" +
 	"credential\x18\f \x01(\fR\n" +
-	"credentialJ\x04\b\x04\x10\x05J\x04\b\b\x10\t\"9\n" +
+	"credential\x129\n" +
+	"\vclone_proof\x18\r \x01(\v2\x18.haltsafe.p2p.CloneProofR\n" +
+	"cloneProofJ\x04\b\x04\x10\x05J\x04\b\b\x10\t\"X\n" +
+	"\n" +
+	"CloneProof\x12\x16\n" +
+	"\x06author\x18\x01 \x01(\x06R\x06author\x12\x14\n" +
+	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"c\n" +
+	"\x10IdentityConflict\x12\x14\n" +
+	"\x05rival\x18\x01 \x01(\x06R\x05rival\x129\n" +
+	"\vrival_proof\x18\x02 \x01(\v2\x18.haltsafe.p2p.CloneProofR\n" +
+	"rivalProof\"9\n" +
 	"\n" +
 	"Credential\x12+\n" +
 	"\x06grants\x18\x01 \x03(\v2\x13.haltsafe.p2p.GrantR\x06grants\"n\n" +
@@ -797,12 +942,14 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"credential\x18\x02 \x01(\fR\n" +
 	"credential\")\n" +
 	"\tReferrals\x12\x1c\n" +
-	"\treferrals\x18\x01 \x03(\fR\treferrals\"\xa6\x03\n" +
+	"\treferrals\x18\x01 \x03(\fR\treferrals\"\xfa\x03\n" +
 	"\aControl\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x03R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x03R\x04pong\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\x122\n" +
-	"\x15has_identity_conflict\x18\a \x01(\bR\x13hasIdentityConflict\x12\x1d\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12K\n" +
+	"\x11identity_conflict\x18\x10 \x01(\v2\x1e.haltsafe.p2p.IdentityConflictR\x10identityConflict\x129\n" +
+	"\vclone_proof\x18\x11 \x01(\v2\x18.haltsafe.p2p.CloneProofR\n" +
+	"cloneProof\x12\x1d\n" +
 	"\n" +
 	"pong_clock\x18\b \x01(\x03R\tpongClock\x12-\n" +
 	"\x12requests_referrals\x18\x0f \x01(\bR\x11requestsReferrals\x125\n" +
@@ -814,7 +961,7 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"credential\x88\x01\x01\x129\n" +
 	"\vlink_report\x18\x0e \x01(\v2\x18.haltsafe.p2p.LinkReportR\n" +
 	"linkReportB\r\n" +
-	"\v_credentialJ\x04\b\x04\x10\aJ\x04\b\t\x10\n" +
+	"\v_credentialJ\x04\b\x04\x10\bJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\xa9\x01\n" +
 	"\n" +
@@ -841,32 +988,38 @@ func file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP() []byte {
 	return file_internal_p2p_p2ppb_p2p_proto_rawDescData
 }
 
-var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_p2p_p2ppb_p2p_proto_goTypes = []any{
-	(*Hello)(nil),           // 0: haltsafe.p2p.Hello
-	(*Credential)(nil),      // 1: haltsafe.p2p.Credential
-	(*Grant)(nil),           // 2: haltsafe.p2p.Grant
-	(*Appointment)(nil),     // 3: haltsafe.p2p.Appointment
-	(*AddressRecord)(nil),   // 4: haltsafe.p2p.AddressRecord
-	(*Referral)(nil),        // 5: haltsafe.p2p.Referral
-	(*Referrals)(nil),       // 6: haltsafe.p2p.Referrals
-	(*Control)(nil),         // 7: haltsafe.p2p.Control
-	(*LinkReport)(nil),      // 8: haltsafe.p2p.LinkReport
-	(*AddressBookFile)(nil), // 9: haltsafe.p2p.AddressBookFile
+	(*Hello)(nil),            // 0: haltsafe.p2p.Hello
+	(*CloneProof)(nil),       // 1: haltsafe.p2p.CloneProof
+	(*IdentityConflict)(nil), // 2: haltsafe.p2p.IdentityConflict
+	(*Credential)(nil),       // 3: haltsafe.p2p.Credential
+	(*Grant)(nil),            // 4: haltsafe.p2p.Grant
+	(*Appointment)(nil),      // 5: haltsafe.p2p.Appointment
+	(*AddressRecord)(nil),    // 6: haltsafe.p2p.AddressRecord
+	(*Referral)(nil),         // 7: haltsafe.p2p.Referral
+	(*Referrals)(nil),        // 8: haltsafe.p2p.Referrals
+	(*Control)(nil),          // 9: haltsafe.p2p.Control
+	(*LinkReport)(nil),       // 10: haltsafe.p2p.LinkReport
+	(*AddressBookFile)(nil),  // 11: haltsafe.p2p.AddressBookFile
 }
 var file_internal_p2p_p2ppb_p2p_proto_depIdxs = []int32{
-	4, // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
-	3, // 1: haltsafe.p2p.Hello.appointment:type_name -> haltsafe.p2p.Appointment
-	2, // 2: haltsafe.p2p.Credential.grants:type_name -> haltsafe.p2p.Grant
-	4, // 3: haltsafe.p2p.Referral.record:type_name -> haltsafe.p2p.AddressRecord
-	6, // 4: haltsafe.p2p.Control.referrals:type_name -> haltsafe.p2p.Referrals
-	8, // 5: haltsafe.p2p.Control.link_report:type_name -> haltsafe.p2p.LinkReport
-	4, // 6: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6,  // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
+	5,  // 1: haltsafe.p2p.Hello.appointment:type_name -> haltsafe.p2p.Appointment
+	1,  // 2: haltsafe.p2p.Hello.clone_proof:type_name -> haltsafe.p2p.CloneProof
+	1,  // 3: haltsafe.p2p.IdentityConflict.rival_proof:type_name -> haltsafe.p2p.CloneProof
+	4,  // 4: haltsafe.p2p.Credential.grants:type_name -> haltsafe.p2p.Grant
+	6,  // 5: haltsafe.p2p.Referral.record:type_name -> haltsafe.p2p.AddressRecord
+	2,  // 6: haltsafe.p2p.Control.identity_conflict:type_name -> haltsafe.p2p.IdentityConflict
+	1,  // 7: haltsafe.p2p.Control.clone_proof:type_name -> haltsafe.p2p.CloneProof
+	8,  // 8: haltsafe.p2p.Control.referrals:type_name -> haltsafe.p2p.Referrals
+	10, // 9: haltsafe.p2p.Control.link_report:type_name -> haltsafe.p2p.LinkReport
+	6,  // 10: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_p2p_p2ppb_p2p_proto_init() }
@@ -874,15 +1027,15 @@ func file_internal_p2p_p2ppb_p2p_proto_init() {
 	if File_internal_p2p_p2ppb_p2p_proto != nil {
 		return
 	}
-	file_internal_p2p_p2ppb_p2p_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_p2p_p2ppb_p2p_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_p2p_p2ppb_p2p_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_p2p_p2ppb_p2p_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_p2p_p2ppb_p2p_proto_rawDesc), len(file_internal_p2p_p2ppb_p2p_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,9 @@ type MultiplexerOptions struct {
 	Hooks   Hooks
 	// Links is that of session.Config. It must not call the Multiplexer.
 	Links proofenc.LinkSource
+	// HasNodeClone, which may be nil, reports whether another running process has proven that it has the node's key. It
+	// must not call the Multiplexer.
+	HasNodeClone func() bool
 }
 
 // Hooks lets a test network make a node lie to its signer. Nil functions are skipped.
@@ -255,6 +258,7 @@ func (m *Multiplexer) applyChange(change func(now time.Duration)) bool {
 	}
 	now := time.Since(m.started)
 	m.group.SetOverloadDelay(m.environment.Overload.GetDelay())
+	m.group.SetNodeClone(m.options.HasNodeClone != nil && m.options.HasNodeClone())
 	change(now)
 	output := m.group.Flush()
 	frames := map[int][]*protocol.NodeFrame{}

@@ -153,6 +153,11 @@ type NodeControl struct {
 	SignClaim *chain.Claim      `json:"sign_claim,omitempty"`
 	Challenge *ChallengeRequest `json:"challenge,omitempty"`
 	Veto      *Veto             `json:"veto,omitempty"`
+	// Announcements are those of the key's other processes, and MemberVetoes answer this replica's own.
+	Announcements []Announcement `json:"announcements,omitempty"`
+	MemberVetoes  []MemberVeto   `json:"member_vetoes,omitempty"`
+	// HasNodeClone means that another running process has proven that it has the node's key.
+	HasNodeClone bool `json:"has_node_clone,omitempty"`
 	// Command relays a Retire or Handover between the two clusters of a migration.
 	Command *Command `json:"command,omitempty"`
 	// NeedsTrustRoot comes alone, and needs no Hello.
@@ -220,8 +225,9 @@ type ReplicaControl struct {
 	NeedsHeight    int64 `json:"needs_height,omitempty"`
 	NeedsFullProof bool  `json:"needs_full_proof,omitempty"`
 	// TrustedHeight answers a proof that does not follow from the validators of that height, and asks for links.
-	TrustedHeight int64  `json:"trusted_height,omitempty"`
-	Vetoes        []Veto `json:"vetoes,omitempty"`
+	TrustedHeight int64        `json:"trusted_height,omitempty"`
+	Vetoes        []Veto       `json:"vetoes,omitempty"`
+	MemberVetoes  []MemberVeto `json:"member_vetoes,omitempty"`
 	// Attestation and Claim return the request with this replica's signatures.
 	Attestation *Attestation `json:"attestation,omitempty"`
 	Claim       *chain.Claim `json:"claim,omitempty"`
@@ -305,6 +311,9 @@ type PeerControl struct {
 	Joins          []Join                    `json:"joins,omitempty"`
 	RecordRequests []RecordRequest           `json:"record_requests,omitempty"`
 	RecordReplies  []RecordReply             `json:"record_replies,omitempty"`
+	// Announcements come from a node. The receiver returns those that it vetoes as RefutedAnnouncements.
+	Announcements        []KeyAnnouncement `json:"announcements,omitempty"`
+	RefutedAnnouncements []KeyAnnouncement `json:"refuted_announcements,omitempty"`
 	StockPeerControl
 }
 

@@ -114,6 +114,8 @@ type KeyStatus struct {
 	Nonce uint64 `json:"nonce,string"`
 	// ProofIdentity is the identity that a request for attestations must bear together with Nonce.
 	ProofIdentity chain.Hash `json:"proof_identity,omitzero"`
+	// Announcements are what the node must repeat to the key's other nodes. Only nodes get them.
+	Announcements []Announcement `json:"announcements,omitempty"`
 	// ProvenHeight is the highest height whose validators and claims the replica has verified.
 	ProvenHeight int64              `json:"proven_height,omitempty"`
 	GenesisHash  chain.Hash         `json:"genesis_hash,omitzero"`

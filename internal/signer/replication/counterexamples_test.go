@@ -58,10 +58,11 @@ func TestCounterexample03MergeOnlyDurableRecords(t *testing.T) {
 	w = cluster.Restart(indexW, backup, "")
 	world.Connect([2]*signertest.Process{a, w}, [2]*signertest.Process{b, w})
 	world.Advance(time.Second)
-	require.True(t, isMember(w))
+	require.False(t, isMember(w), "B has not logged the new incarnation")
 	b.IsDiskStalled = false
 	b.Step()
 	world.Settle()
+	require.True(t, isMember(w))
 	requireUnsigned(t, second)
 	requireUnsigned(t, first)
 	requireUnsigned(t, ask(a, newPrevote(1, 0, blockX)))
@@ -76,6 +77,10 @@ func TestCounterexample03InFlightWriteClosesSlot(t *testing.T) {
 	w = cluster.Restart(indexW, w.Disk, "")
 	world.Connect([2]*signertest.Process{a, w}, [2]*signertest.Process{b, w})
 	world.Advance(time.Second)
+	// The reply that B has composed leaves once the new incarnation is durable.
+	b.IsDiskStalled = false
+	b.Step()
+	world.Settle()
 	require.Equal(t, newPrevote(1, 0, blockY).Position, getStatus(w).HighWaterMark)
 	requireOutcome(t, protocol.OutcomeContested, result)
 }

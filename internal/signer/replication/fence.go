@@ -140,9 +140,14 @@ func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *
 			Missing: "a custody claim that lists three replicas, which a halted chain cannot commit",
 			Remedy:  "until then only the first two replicas can sign",
 		}
+	case key.IsVetoed() && phase == protocol.HandoverActive:
+		return r.askForConfirmation(key, group,
+			"proof that the key has no other signer: a copy of this cluster or of the migration's source has vetoed it",
+			"sign with that copy until the claim is in force, or stop it for good")
 	case key.IsVetoed():
 		return r.askForConfirmation(key, group,
-			"proof that this replica is no clone: a running process with its identity has vetoed it", "stop this clone")
+			"proof that this replica is no clone: another process in its place, or with its node's key, has vetoed it",
+			"stop this clone")
 	case group.IsDisplaced():
 		return &protocol.Fence{
 			Missing: "custody: this replica is displaced by a later process of the same replica, which is running",

@@ -31,6 +31,8 @@ type keyState struct {
 	firstClaim          *protocol.FirstClaim
 	firstClaimSignBytes []byte
 	reads               []*majorityRead
+	// unsavedRegistrationCount counts the effects with HasRegistered that are not durable yet.
+	unsavedRegistrationCount int
 	// parked holds the requests that wait for a certificate.
 	parked     []*request
 	closedSlot closedSlot
@@ -105,6 +107,10 @@ func (r *Replica) applyEffects(key *keyState, effects safety.Effects) {
 				r.announceStatus(key)
 			})
 		}
+	}
+	if effects.HasRegistered {
+		key.unsavedRegistrationCount++
+		r.runWhenDurable(func() { key.unsavedRegistrationCount-- })
 	}
 	if effects.IsStatusChanged {
 		r.announceStatus(key)

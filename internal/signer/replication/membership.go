@@ -75,11 +75,20 @@ func (r *Replica) handleJoin(peer *peer, identity chain.Hash, join protocol.Join
 		key.trustError = fmt.Errorf("%w: replica %d: %w", errForeignGenesis, peer.index, err)
 	}
 	r.applyEffects(key, effects)
-	for _, reply := range effects.Joins {
-		r.sendJoin(peer, reply)
+	state := key.chain
+	sendReplies := func() {
+		for _, reply := range effects.Joins {
+			r.sendJoin(peer, reply)
+		}
+		if effects.SharesChainState {
+			r.sendChainState(peer, state)
+		}
 	}
-	if effects.SharesChainState {
-		r.sendChainState(peer, key.chain)
+	// A reply can complete a peer proof, after which no restart may readmit the process that it has superseded.
+	if key.unsavedRegistrationCount > 0 && !join.Member {
+		r.runWhenDurable(sendReplies)
+	} else {
+		sendReplies()
 	}
 	if effects.IsPeerConfirmed {
 		r.sendPendingClaims(peer)

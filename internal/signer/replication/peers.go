@@ -219,6 +219,7 @@ func (r *Replica) handlePeerControl(peer *peer, control *protocol.PeerControl) {
 	for _, reply := range control.RecordReplies {
 		r.handleRecordReply(peer, reply)
 	}
+	r.handlePeerAnnouncements(peer, control)
 	r.handleStockControl(peer, control)
 }
 

@@ -94,6 +94,7 @@ func (r nativePolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	if !status.Claims.Latest.IsBound() {
 		status.Machines = key.GetMachines()
 	}
+	status.Announcements = key.ListAnnouncements()
 	status.ShownHeight, status.LostClusterID = key.getShownHeight(), key.GetLostClusterID()
 	status.AwaitsPendingClaims, status.IsTargetDead = key.AwaitsPendingClaims(), key.GetRequester().IsTargetDead
 	if highest := key.chain.highest; highest != nil {

@@ -27,15 +27,19 @@ func (e HeightProven) apply(k *KeyState) error {
 		k.effects.IsStatusChanged = true
 	}
 	k.followClaims(claims)
-	if k.provenHeight < k.latest.firstHeight {
+	if k.provenHeight < max(1, k.latest.firstHeight) {
 		k.effects.IsStatusChanged = true // The claim in force may have changed.
 	}
+	isFirstHeight := k.provenHeight == 0
 	k.provenHeight, k.highestHeight = e.Height.Number(), e.Height
 	k.extendCoverage()
 	if k.IsSuspended(k.getCurrentGroup()) {
 		k.effects.IsStatusChanged = true
 	}
 	k.closeRetiredHeights()
+	if k.expireVeto(); k.isVetoed && isFirstHeight {
+		k.notify(NoticeVetoed, "the log holds the veto of an earlier process")
+	}
 	return nil
 }
 

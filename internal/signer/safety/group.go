@@ -128,9 +128,8 @@ func (k *KeyState) enterGroup(
 	group.membership = membership
 	k.provenance = max(k.provenance, protocol.ProvenanceRestored)
 	k.settleStatements()
-	if membership == MembershipContinuous {
-		k.isVetoed = false
-	}
+	k.isVetoed = k.isVetoed && k.isProvisional(group)
+	k.saveRegistration(group)
 	k.save()
 	k.notify(NoticeUnfenced, reason)
 	k.effects.MustJoin = true

@@ -10,7 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// IsVetoed reports whether a running process has vetoed this one.
+// IsVetoed reports whether another process has vetoed this one, or an earlier one on its log.
 func (k *KeyState) IsVetoed() bool { return k.isVetoed }
 
 // MayUseHaltProof reports whether a halt proof can unfence the group. It fences the rounds that the previous process at
@@ -73,7 +73,7 @@ func (e HaltProven) apply(k *KeyState) error {
 		fenced := protocol.FencedRounds{Height: halt.Height, Round: halt.Round + 1, LockUnknown: true}
 		k.record.merge(protocol.ProtectionState{FencedRounds: fenced})
 		reason := fmt.Sprintf("halt proof at height %d, round %d", halt.Height, halt.Round)
-		k.enterGroup(group, MembershipResumed, protocol.IncarnationVector{}, reason)
+		k.enterGroup(group, MembershipResumed, k.getRegistered(group), reason)
 	}
 	return nil
 }
@@ -96,9 +96,10 @@ func (e LockProven) apply(k *KeyState) error {
 // identity, the one with the higher nonce vetoes the other. The loser still enters any claim that lists it, so it
 // vetoes a halt proof under the claims that it has not seen yet.
 func (k *KeyState) ListVetoes(challenge *proof.Challenge) (vetoes []protocol.Veto) {
-	// A halt proof also unfences the claim of the next height.
-	groups := []*Group{k.getCurrentGroup(), k.latest}
-	isMember, isRival := slices.ContainsFunc(groups, (*Group).IsMember), slices.ContainsFunc(groups, k.MayUseHaltProof)
+	groups := k.listActiveGroups()
+	// A retired replica has given its index to the target, so it vetoes like a member.
+	isMember := slices.ContainsFunc(groups, (*Group).IsMember) || k.IsRetired(k.latest)
+	isRival := slices.ContainsFunc(groups, k.MayUseHaltProof)
 	identities := []chain.Hash{k.process.Member.Identity, k.GetRequester().Identity}
 	for _, nonce := range challenge.ListNonces(k.key.PublicKey.Address(), identities...) {
 		if nonce == k.nonce {
@@ -156,14 +157,24 @@ func (k *KeyState) isListedProcessRunning() bool {
 }
 
 func (k *KeyState) obeyVeto() {
-	const reason = "another process is running with the identity that this replica claims"
+	const reason = "another process is running in this replica's place"
 	k.isVetoed = true
-	k.statements.deadClusterID, k.statements.deadTargetSequence = chain.Hash{}, 0
+	k.statements.deadClusterID, k.statements.deadTargetSequence, k.statements.isSourceDead = chain.Hash{}, 0, false
 	k.renewNonce()
+	k.save()
 	k.notify(NoticeVetoed, reason)
 	for _, group := range k.ListGroups() {
-		if group.membership == MembershipResumed {
+		if k.isProvisional(group) {
 			k.leaveGroup(group, reason)
 		}
+	}
+}
+
+// expireVeto ends a veto once the chain shows that the key has left the cluster, so that it can return.
+func (k *KeyState) expireVeto() {
+	hasLeft := k.IsForeign(k.getCurrentGroup()) && k.IsForeign(k.latest) && k.statements.takeOver == nil
+	if k.isVetoed && hasLeft && k.migration.Handover == nil && k.provenHeight >= k.GetHighWaterMark().Height {
+		k.isVetoed = false
+		k.save()
 	}
 }

@@ -10,6 +10,7 @@
 //  3. Every process starts in no group. It enters one only with a proof that its record closes every slot that an
 //     earlier process may have used: a peer proof (membership.go), a claim (custody.go), a halt proof (halt.go), a
 //     handover (migration.go) or, for a stock key, a lease (privval.go).
+//     A halt proof and a handover assume that the process has no clone, which vetoes refute (announcement.go).
 //  4. The groups of different claims sign different heights, and every height and round is proven (chain.go).
 package safety
 
@@ -79,8 +80,6 @@ type KeyState struct {
 	minHeight int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.
 	nonce uint64
-	// isVetoed means that a process with the identity of GetRequester is running.
-	isVetoed bool
 	// vetoes has the MinSequence of each process that has vetoed nonce.
 	vetoes     map[uint64]uint64
 	statements statements
@@ -113,6 +112,11 @@ type durableState struct {
 	// machines has this replica's first identity and, until a claim lists machines, those of its unfenced peers.
 	machines  protocol.Machines
 	migration protocol.Migration
+	// isVetoed means that another process has run in this one's place. It ends with a proof that needs no assumption, with
+	// the operator's statement, or once the key has left the cluster.
+	isVetoed bool
+	// registrations has the latest incarnations that this log has signed with, for at most two claims.
+	registrations []registration
 }
 
 // NewKeyState returns the state of a key about whose past nothing is known.
@@ -127,6 +131,8 @@ type Event interface{ apply(k *KeyState) error }
 type Effects struct {
 	// MustSave asks for ToProto in the next write to the log.
 	MustSave bool
+	// HasRegistered adds that the write holds a peer's new incarnation, and must precede any reply to a fenced peer.
+	HasRegistered bool
 	// IsStatusChanged asks for a new status for the key's nodes, and MustJoin for ListJoinRequests to all peers.
 	IsStatusChanged, MustJoin bool
 	Notices                   []Notice
@@ -251,6 +257,8 @@ func (e Fenced) apply(k *KeyState) error {
 	for _, group := range k.ListGroups() {
 		k.leaveGroup(group, e.Reason)
 	}
+	// Another cluster may sign before the key returns.
+	k.renewNonce()
 	return nil
 }
 

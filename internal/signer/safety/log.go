@@ -33,6 +33,10 @@ func (k *KeyState) ToProto() *signerpb.LogKey {
 		LogProcesses:  k.logProcesses,
 		AwaitedPeers:  k.awaitedPeers,
 		EpochNumber:   k.highestEpochNumber,
+		Vetoed:        k.isVetoed,
+	}
+	for _, stored := range k.registrations {
+		wire.Registrations = append(wire.Registrations, stored.toProto())
 	}
 	for _, vote := range k.droppedVotes {
 		wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: vote.ToProto(), Ballot: uint64(vote.Ballot)})
@@ -98,7 +102,10 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	k.durableState = durableState{
 		provenance: decodeProvenance(wire), missing: missing, retiredBelow: wire.GetRetiredBelow(),
 		logProcesses: wire.GetLogProcesses(), foreignHeight: wire.GetForeignHeight(), awaitedPeers: wire.GetAwaitedPeers(),
-		highestEpochNumber: wire.GetEpochNumber(), isLaunched: wire.GetLaunched(),
+		highestEpochNumber: wire.GetEpochNumber(), isLaunched: wire.GetLaunched(), isVetoed: wire.GetVetoed(),
+	}
+	for _, stored := range wire.GetRegistrations() {
+		k.registrations = append(k.registrations, decodeRegistration(stored))
 	}
 	for _, vote := range wire.GetVotes() {
 		errs = append(errs, k.ReplayVote(vote))

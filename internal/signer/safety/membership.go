@@ -118,6 +118,7 @@ func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
 func (k *KeyState) replacePeer(group *Group, index int, incarnation chain.Incarnation) {
 	group.incarnations[index] = incarnation
 	group.isConfirmed[index] = false
+	k.saveRegistration(group)
 	k.query.held[index] = protocol.SignPayload{}
 	for _, entry := range k.record.entries {
 		if entry.group == group {
@@ -158,15 +159,19 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 		first.Incarnations[k.process.Index] != group.incarnations[k.process.Index] {
 		return
 	}
+	membership := MembershipResumed
+	if first.Continuous && second.Continuous {
+		membership = MembershipContinuous
+	}
+	// Such peers may be clones too, whose vetoes have not arrived yet.
+	if k.isVetoed && (membership == MembershipResumed || k.GetHandoverPhase(group) == protocol.HandoverActive) {
+		return
+	}
 	ownMark := k.GetHighWaterMark()
 	k.record.merge(first.ProtectionState.Merge(second.ProtectionState))
 	wasComplete := k.provenance == protocol.ProvenanceComplete
 	// The merge only adds to this replica's own record, so a peer cannot make that worse.
 	k.provenance = max(k.provenance, min(first.Provenance, second.Provenance))
-	membership := MembershipResumed
-	if first.Continuous && second.Continuous {
-		membership = MembershipContinuous
-	}
 	k.enterGroup(group, membership, first.Incarnations, "peer proof")
 	if group.IsMember() {
 		k.policy.completePeerProof(wasComplete, ownMark)

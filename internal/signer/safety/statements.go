@@ -106,7 +106,7 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 	k.isVetoed = false
 	// The old machine may have signed until now.
 	k.renewNonce()
-	k.effects.IsStatusChanged = true
+	k.save()
 	return nil
 }
 

@@ -94,12 +94,18 @@ func TestMovedMemberEndsTakeOverAndKeepsOldIdentity(t *testing.T) {
 	require.Equal(t, movedMembers[0].Identity, f.GetRequester().Identity, "it signs one more height in that place")
 }
 
-func TestVetoOutlastsPeerProofByResumedPeers(t *testing.T) {
+func TestVetoedReplicaGetsNoPeerProofFromResumedPeers(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, restartedMembers)
 	veto := protocol.Veto{Nonce: f.GetRequester().Nonce}
 	veto.Signature = signAs("a", veto.SignBytes(f.key))
 	for _, event := range []safety.Event{safety.VetoReceived{Veto: veto}, f.newReply(1), f.newReply(2)} {
 		f.applyEvent(event)
 	}
-	require.True(t, f.describeLatest().Member && f.IsVetoed())
+	require.False(t, f.describeLatest().Member)
+	for index := 1; index < protocol.MaxReplicas; index++ {
+		reply := f.newReply(index)
+		reply.Continuous = true
+		f.applyEvent(reply)
+	}
+	require.True(t, f.describeLatest().Member && !f.IsVetoed(), "continuous peers prove that it has replaced the other")
 }

@@ -56,8 +56,8 @@ func (k *KeyState) setRenewedHeight(height int64) {
 
 // confirmDeadSource requires a new halt proof, because the source may have signed until now.
 func (k *KeyState) confirmDeadSource(group *Group) {
-	k.statements.isSourceDead = true
+	k.statements.isSourceDead, k.isVetoed = true, false
 	k.leaveGroup(group, "the source of the handover may have signed since")
 	k.renewNonce()
-	k.effects.IsStatusChanged = true
+	k.save()
 }

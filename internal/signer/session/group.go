@@ -72,9 +72,11 @@ type member struct {
 
 // NewGroup returns a group without keys. It ignores config.PublicKey.
 func NewGroup(config Config) *Group {
+	proofs := base.NewShared()
+	proofs.NodeRandom = config.Random
 	return &Group{
 		config: config, membersByID: map[protocol.KeyID]*member{}, membersByAddress: map[chain.Address]*member{},
-		proofs: base.NewShared(), roundTrips: map[int]time.Duration{},
+		proofs: proofs, roundTrips: map[int]time.Duration{},
 	}
 }
 
@@ -154,6 +156,9 @@ func (g *Group) touchMember(now time.Duration, m *member) *Session {
 
 // SetOverloadDelay is Session.SetOverloadDelay for all keys.
 func (g *Group) SetOverloadDelay(delay time.Duration) { g.overloadDelay = delay }
+
+// SetNodeClone says whether another running process has proven that it has the node's key.
+func (g *Group) SetNodeClone(hasClone bool) { g.proofs.HasNodeClone = hasClone }
 
 // SetView is Session.SetView for all keys.
 func (g *Group) SetView(now time.Duration, view protocol.View) {

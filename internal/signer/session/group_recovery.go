@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,7 +25,11 @@ func (g *Group) HandleRecovery(now time.Duration, origins []chain.Address, paylo
 		return
 	}
 	for _, message := range recovery.DecodeMessages(origins, payload) {
-		if collector := g.findCollector(now); collector.recovery.AdmitMessage(message) {
+		if message.ConcernsOnlyAuthor() {
+			if author := g.membersByAddress[message.Author]; author != nil {
+				g.touchMember(now, author).recovery.RelayVetoes(message)
+			}
+		} else if collector := g.findCollector(now); collector.recovery.AdmitMessage(message) {
 			g.routeMessage(now, message, collector, nil)
 		}
 	}
@@ -51,7 +56,12 @@ func (g *Group) findCollector(now time.Duration) *member {
 func (g *Group) routeMessage(now time.Duration, message recovery.Message, collector, skipped *member) {
 	author := g.membersByAddress[message.Author]
 	isCollected := message.GetRequest() != nil && (author != nil || !message.IsForAuthor)
-	for _, m := range g.members {
+	concerned := g.members
+	// A node with many keys gets a request for each of them, so none may cost a pass over all.
+	if message.GetRequest() != nil {
+		concerned = slices.Compact([]*member{cmp.Or(author, collector), collector})
+	}
+	for _, m := range concerned {
 		relaysVetoes := message.GetChallenge() != nil || m == author
 		hasRole := message.IsBroadcast() || m == collector && isCollected || m.recovery.AwaitsAnswer(message)
 		if relaysVetoes && m != skipped {

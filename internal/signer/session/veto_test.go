@@ -12,6 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
 func TestOriginalVetoesCloneWithItsIdentity(t *testing.T) {
@@ -73,4 +74,30 @@ func TestMovedWitnessVetoesItsOldMachine(t *testing.T) {
 	network.run(10 * time.Second)
 	require.False(t, revived.GetStatus().Ready)
 	require.Contains(t, revived.GetStatus().Endpoints[2].Fence.Missing, "vetoed")
+}
+
+// The clone gets its proofs while the nodes hear nothing of each other. Of the original's majority, the node then
+// reaches only a key holder that has no clone.
+func TestWitnessVetoesThroughPeerAfterEveryEarlierVetoWasLost(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	cluster := first.cluster
+	clones := []*signertest.Process{}
+	for _, index := range []int{1, 2} {
+		original := cluster.Replicas[index]
+		clones = append(clones, cluster.Start(index, original.Machine, original.Disk, ""))
+	}
+	cluster.Replicas[1].Stop()
+	network.IsHeld = func(from, to *signertest.Process) bool {
+		return slices.Contains(clones, from) != slices.Contains(clones, to)
+	}
+	first.restart(cluster.Replicas[0])
+	first.stop()
+	clone := network.addNode(cluster, clones...)
+	network.runUntilReady(clone)
+	network.run(10 * time.Second)
+
+	first.start()
+	require.Less(t, network.runUntil(func() bool { return !clone.GetStatus().Ready }), time.Second)
+	require.Contains(t, clone.GetStatus().Endpoints[1].Fence.Missing, "vetoed")
+	require.Nil(t, first.getStatus().Fence)
 }

@@ -118,7 +118,7 @@ func (a *adversary) handleRecovery(payload []byte) {
 	world, validator := a.world, a.validator
 	wire, err := recovery.DecodePayload(payload)
 	world.requireNoError("decode recovery payload", err)
-	if len(wire.Parts) > 0 { // The vetoes of several keys.
+	if len(wire.Parts) > 0 { // The vetoes or announcements of several keys.
 		return
 	}
 	state := world.ledger.states[wire.Height-1]

@@ -54,14 +54,21 @@ func (w *world) startClusterClone(cluster *cluster, moment time.Duration) []*rep
 	for _, clone := range clones {
 		clone.start()
 	}
+	w.cloneNodes(cluster, clones, moment)
+	return clones
+}
+
+// cloneNodes runs a copy of the first node of each of the cluster's keys, as of moment, which reaches routes.
+func (w *world) cloneNodes(cluster *cluster, routes []*replicaProcess, moment time.Duration) (nodes []*nodeProcess) {
 	for _, served := range w.groupByNode(cluster.validators) {
-		node := w.addNode(served, fmt.Sprintf("%s-clone%d", served[0].name, len(w.processes)), clones[0].site, clones)
+		node := w.addNode(served, fmt.Sprintf("%s-clone%d", served[0].name, len(w.processes)), routes[0].site, routes)
 		node.isClone = true
 		node.isStandby = w.drawPercent(50)
 		node.disk = served[0].nodes[0].diskHistory.getAt(moment)
 		node.start()
+		nodes = append(nodes, node)
 	}
-	return clones
+	return nodes
 }
 
 // removeClones stops the cluster's cloned replicas, and gives their addresses back to the originals.

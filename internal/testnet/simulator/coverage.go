@@ -121,7 +121,7 @@ func (w *world) observeSignerEvent(process *replicaProcess, event replication.Ev
 		if event.Kind == replication.EventUnfenced && strings.HasPrefix(event.Detail, "halt proof") {
 			process.noteHaltProof(validator)
 		}
-		if event.Kind == replication.EventUnfenced && len(w.migrations) > 0 {
+		if event.Kind == replication.EventUnfenced && len(w.migrations) > 0 && !w.plan.awaitsVetoes {
 			w.checkCustody(validator)
 		}
 	}

@@ -195,19 +195,36 @@ func (w *world) sendRecovery(from *host, origins []chain.Address, recovery sessi
 		}
 	}
 	for _, peer := range w.nodes {
-		if &peer.host != from && (recovery.To == chain.Address{} || slices.Contains(peer.listAddresses(), recovery.To)) {
-			w.count(counterRecoveryMessages)
+		isAddressed := recovery.To == chain.Address{} || slices.Contains(peer.listAddresses(), recovery.To)
+		if &peer.host == from || !isAddressed || peer.sharesNodeKey(from) {
+			continue
+		}
+		w.count(counterRecoveryMessages)
+		send := func() {
 			w.sendToNode(from, peer, func(peer *nodeProcess) {
 				peer.session.HandleRecovery(peer.getUptime(), origins, recovery.Payload)
 			})
 		}
+		if !recovery.IsVeto || w.maxVetoDelay == 0 && w.vetoLossPercent == 0 {
+			send()
+		} else if !w.drawPercent(w.vetoLossPercent) {
+			w.schedule(w.drawDuration(0, w.maxVetoDelay), send)
+		}
 	}
+}
+
+// sharesNodeKey reports whether other is a node with this one's node key. Their peers then keep only one of the two.
+func (n *nodeProcess) sharesNodeKey(other *host) bool {
+	return slices.ContainsFunc(n.world.nodes, func(node *nodeProcess) bool {
+		return &node.host == other && (node.keyOwner == n || n.keyOwner == node)
+	})
 }
 
 func (n *nodeProcess) scheduleRepair() {
 	world := n.world
 	world.scheduleOn(&n.host, world.drawDuration(repairInterval/2, repairInterval*3/2), func() {
 		n.updateReachability()
+		n.session.SetNodeClone(n.keyOwner != nil && n.keyOwner.isUp)
 		first := world.random.IntN(len(world.nodes))
 		for offset := range min(len(world.nodes), repairPeerCount) {
 			if peer := world.nodes[(first+offset)%len(world.nodes)]; peer != n &&

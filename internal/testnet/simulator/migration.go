@@ -33,6 +33,11 @@ type migrationDriver struct {
 // migrateCluster moves every key of source to a new cluster. Only the nodes for which isTold holds
 // get the new addresses now.
 func (w *world) migrateCluster(source *cluster, replicaCount int, isTold func(*nodeProcess) bool) *cluster {
+	return w.startEmptyCluster(source, replicaCount, func(target *cluster) { w.migrateKeys(source, target, isTold) })
+}
+
+// startEmptyCluster starts a cluster for the keys of source, and has importKeys initialize them.
+func (w *world) startEmptyCluster(source *cluster, replicaCount int, importKeys func(*cluster)) *cluster {
 	disk := replicaDisk{sign: wal.SignEmpty, trustRoot: source.replicas[0].disk.trustRoot}
 	target := w.addCluster(fmt.Sprintf("%s+%d", source.name, len(w.clusters)), replicaCount, source.exposure,
 		source.replicas[0].site, disk)
@@ -43,7 +48,7 @@ func (w *world) migrateCluster(source *cluster, replicaCount int, isTold func(*n
 		defer func() { process.flushesInstantly = false }()
 		process.start()
 	}
-	w.migrateKeys(source, target, isTold)
+	importKeys(target)
 	return target
 }
 

@@ -31,7 +31,9 @@ type nodeProcess struct {
 	removedAt  map[*validator]time.Duration
 	isStandby  bool
 	// isClone marks a node that was started with a cloned cluster.
-	isClone     bool
+	isClone bool
+	// keyOwner is the node whose node key this one has, or nil.
+	keyOwner    *nodeProcess
 	clockOffset time.Duration
 	liesUntil   time.Duration
 	disk        nodeDisk

@@ -71,9 +71,11 @@ type plan struct {
 	staysLive bool
 	// sameIdentityPercent is the share of clones that have the identity of their original.
 	sameIdentityPercent int
-	encodesFrames       bool
-	batchesInput        bool
-	replaysClaims       bool
+	// awaitsVetoes allows two signers of a key until their vetoes have had time to arrive.
+	awaitsVetoes  bool
+	encodesFrames bool
+	batchesInput  bool
+	replaysClaims bool
 	// maxWorkTime bounds each step of handling a block, and maxSyncTime a replica's flush.
 	maxWorkTime, maxSyncTime time.Duration
 }

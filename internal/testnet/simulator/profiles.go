@@ -31,6 +31,14 @@ var profileMix = slices.Concat(
 	slices.Repeat([]profile{{"failover", runFailover}}, 2),
 )
 
+// chooseProfile gives every third seed to planned-halt, except in the first two layout periods of every four.
+func chooseProfile(seed uint64) profile {
+	if seed/layoutPeriod%4 >= 2 && seed%3 == 0 {
+		return profile{"planned-halt", runPlannedHalt}
+	}
+	return profileMix[seed%uint64(len(profileMix))]
+}
+
 // runMixed allows every fault, up to the bounds of the fault model.
 func runMixed(world *world, validatorCount int) {
 	plan := world.drawPlan(validatorCount, world.drawPercent(25))

@@ -38,7 +38,7 @@ const layoutPeriod = 1000
 
 // Run simulates one seed.
 func Run(seed uint64, options Options) Result {
-	profile := profileMix[seed%uint64(len(profileMix))]
+	profile := chooseProfile(seed)
 	result := runWorld(seed, options, func(world *world) {
 		world.sharesNodes = seed/layoutPeriod%2 == 1
 		profile.run(world, options.ValidatorCount)

@@ -100,6 +100,9 @@ type world struct {
 
 	// isWithheld, if set, keeps proposals and votes from a node, in broadcasts and in repair.
 	isWithheld func(to *nodeProcess, message chain.Message) bool
+	// A veto or an announcement is lost with vetoLossPercent, and otherwise delayed by up to maxVetoDelay.
+	vetoLossPercent int
+	maxVetoDelay    time.Duration
 	// lockProbePercent is the share of round changes at which a node's key gets a probe of its lock.
 	lockProbePercent int
 	// onRelease, if set, sees each signature that a replica releases.

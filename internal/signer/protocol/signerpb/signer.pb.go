@@ -1131,6 +1131,9 @@ type LogKey struct {
 	AwaitedPeers uint32 `protobuf:"varint,35,opt,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
 	// foreign_height is the first height of the last known claim of another cluster.
 	ForeignHeight int64 `protobuf:"varint,32,opt,name=foreign_height,json=foreignHeight,proto3" json:"foreign_height,omitempty"`
+	// vetoed means that another process has run in this replica's place.
+	Vetoed        bool               `protobuf:"varint,50,opt,name=vetoed,proto3" json:"vetoed,omitempty"`
+	Registrations []*LogRegistration `protobuf:"bytes,51,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1343,81 @@ func (x *LogKey) GetForeignHeight() int64 {
 	return 0
 }
 
+func (x *LogKey) GetVetoed() bool {
+	if x != nil {
+		return x.Vetoed
+	}
+	return false
+}
+
+func (x *LogKey) GetRegistrations() []*LogRegistration {
+	if x != nil {
+		return x.Registrations
+	}
+	return nil
+}
+
+// The highest incarnation that a replica has registered at each index, under the claim with sequence.
+type LogRegistration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Counters      []uint64               `protobuf:"varint,2,rep,packed,name=counters,proto3" json:"counters,omitempty"`
+	Processes     []uint64               `protobuf:"fixed64,3,rep,packed,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRegistration) Reset() {
+	*x = LogRegistration{}
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRegistration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRegistration) ProtoMessage() {}
+
+func (x *LogRegistration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
+func (*LogRegistration) Descriptor() ([]byte, []int) {
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LogRegistration) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LogRegistration) GetCounters() []uint64 {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *LogRegistration) GetProcesses() []uint64 {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
 type LogMemory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
@@ -1351,7 +1429,7 @@ type LogMemory struct {
 
 func (x *LogMemory) Reset() {
 	*x = LogMemory{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1441,7 @@ func (x *LogMemory) String() string {
 func (*LogMemory) ProtoMessage() {}
 
 func (x *LogMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1454,7 @@ func (x *LogMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMemory.ProtoReflect.Descriptor instead.
 func (*LogMemory) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogMemory) GetChainId() string {
@@ -1404,7 +1482,7 @@ type LogTrustRoot struct {
 
 func (x *LogTrustRoot) Reset() {
 	*x = LogTrustRoot{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1494,7 @@ func (x *LogTrustRoot) String() string {
 func (*LogTrustRoot) ProtoMessage() {}
 
 func (x *LogTrustRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1507,7 @@ func (x *LogTrustRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTrustRoot.ProtoReflect.Descriptor instead.
 func (*LogTrustRoot) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogTrustRoot) GetChainId() string {
@@ -1465,7 +1543,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1555,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1568,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogBatch) GetVersion() uint32 {
@@ -1654,7 +1732,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06ballot\x18\x05 \x01(\x04R\x06ballotJ\x04\b\x03\x10\x04\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\x8d\a\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xed\a\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -1685,7 +1763,13 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\n" +
 	"chain_data\x18\x1f \x03(\rR\tchainData\x12#\n" +
 	"\rawaited_peers\x18# \x01(\rR\fawaitedPeers\x12%\n" +
-	"\x0eforeign_height\x18  \x01(\x03R\rforeignHeight\">\n" +
+	"\x0eforeign_height\x18  \x01(\x03R\rforeignHeight\x12\x16\n" +
+	"\x06vetoed\x182 \x01(\bR\x06vetoed\x12F\n" +
+	"\rregistrations\x183 \x03(\v2 .haltsafe.signer.LogRegistrationR\rregistrations\"g\n" +
+	"\x0fLogRegistration\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bcounters\x18\x02 \x03(\x04R\bcounters\x12\x1c\n" +
+	"\tprocesses\x18\x03 \x03(\x06R\tprocesses\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"=\n" +
@@ -1718,7 +1802,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP() []byte {
 	return file_internal_signer_protocol_signerpb_signer_proto_rawDescData
 }
 
-var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*Lock)(nil),                  // 0: haltsafe.signer.Lock
 	(*Certificate)(nil),           // 1: haltsafe.signer.Certificate
@@ -1734,22 +1818,23 @@ var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*LogVote)(nil),               // 11: haltsafe.signer.LogVote
 	(*LogIssued)(nil),             // 12: haltsafe.signer.LogIssued
 	(*LogKey)(nil),                // 13: haltsafe.signer.LogKey
-	(*LogMemory)(nil),             // 14: haltsafe.signer.LogMemory
-	(*LogTrustRoot)(nil),          // 15: haltsafe.signer.LogTrustRoot
-	(*LogBatch)(nil),              // 16: haltsafe.signer.LogBatch
-	(*chainpb.BlockID)(nil),       // 17: haltsafe.chain.BlockID
-	(*chainpb.Message)(nil),       // 18: haltsafe.chain.Message
-	(*chainpb.SignedMessage)(nil), // 19: haltsafe.chain.SignedMessage
-	(*chainpb.Position)(nil),      // 20: haltsafe.chain.Position
+	(*LogRegistration)(nil),       // 14: haltsafe.signer.LogRegistration
+	(*LogMemory)(nil),             // 15: haltsafe.signer.LogMemory
+	(*LogTrustRoot)(nil),          // 16: haltsafe.signer.LogTrustRoot
+	(*LogBatch)(nil),              // 17: haltsafe.signer.LogBatch
+	(*chainpb.BlockID)(nil),       // 18: haltsafe.chain.BlockID
+	(*chainpb.Message)(nil),       // 19: haltsafe.chain.Message
+	(*chainpb.SignedMessage)(nil), // 20: haltsafe.chain.SignedMessage
+	(*chainpb.Position)(nil),      // 21: haltsafe.chain.Position
 }
 var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
-	17, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
-	18, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
+	18, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
+	19, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
 	2,  // 2: haltsafe.signer.VoteRequest.proposition:type_name -> haltsafe.signer.Proposition
 	1,  // 3: haltsafe.signer.NodeFrame.certificates:type_name -> haltsafe.signer.Certificate
 	3,  // 4: haltsafe.signer.NodeFrame.requests:type_name -> haltsafe.signer.VoteRequest
 	4,  // 5: haltsafe.signer.NodeFrame.evidence:type_name -> haltsafe.signer.Evidence
-	19, // 6: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
+	20, // 6: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
 	0,  // 7: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
 	1,  // 8: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
 	6,  // 9: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
@@ -1758,23 +1843,24 @@ var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
 	1,  // 12: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
 	8,  // 13: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
 	10, // 14: haltsafe.signer.PeerFrame.primary_heights:type_name -> haltsafe.signer.PrimaryHeight
-	18, // 15: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
-	20, // 16: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
-	20, // 17: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
+	19, // 15: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
+	21, // 16: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
+	21, // 17: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
 	0,  // 18: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
 	11, // 19: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
-	20, // 20: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
-	11, // 21: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
-	12, // 22: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
-	13, // 23: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
-	1,  // 24: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
-	14, // 25: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
-	15, // 26: haltsafe.signer.LogBatch.trust_roots:type_name -> haltsafe.signer.LogTrustRoot
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 20: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
+	14, // 21: haltsafe.signer.LogKey.registrations:type_name -> haltsafe.signer.LogRegistration
+	11, // 22: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
+	12, // 23: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
+	13, // 24: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
+	1,  // 25: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
+	15, // 26: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
+	16, // 27: haltsafe.signer.LogBatch.trust_roots:type_name -> haltsafe.signer.LogTrustRoot
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_protocol_signerpb_signer_proto_init() }
@@ -1788,7 +1874,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_protocol_signerpb_signer_proto_rawDesc), len(file_internal_signer_protocol_signerpb_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,8 @@ type Frame struct {
 type Recovery struct {
 	To      chain.Address
 	Payload []byte
+	// IsDirected keeps a payload for the sender's own validator from being flooded.
+	IsDirected bool
 }
 
 // Output is what the node must send and apply.

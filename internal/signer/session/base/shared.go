@@ -9,7 +9,11 @@ import (
 type Shared struct {
 	// KeyCount is the number of sessions, or zero for one outside a group.
 	KeyCount int
-	heights  []*heightProof
+	// NodeRandom is the same for all keys, unlike Config.Random.
+	NodeRandom uint64
+	// HasNodeClone is that of protocol.NodeControl.
+	HasNodeClone bool
+	heights      []*heightProof
 	// aheadHeights has, by endpoint ID, the last height that was uploaded unasked.
 	aheadHeights map[int]int64
 	// encoded has the last encoded certificate of each kind, and valid the last that was read back and verified.
@@ -22,6 +26,12 @@ func NewShared() *Shared { return &Shared{aheadHeights: map[int]int64{}} }
 
 // CountNodeKeys returns Shared.KeyCount.
 func (c *Context) CountNodeKeys() int { return c.shared.KeyCount }
+
+// GetNodeRandom returns Shared.NodeRandom.
+func (c *Context) GetNodeRandom() uint64 { return c.shared.NodeRandom }
+
+// HasNodeClone returns Shared.HasNodeClone.
+func (c *Context) HasNodeClone() bool { return c.shared.HasNodeClone }
 
 type validCertificate struct {
 	protocol.Certificate

@@ -28,10 +28,11 @@ func GetCollectionPeriod(state *chain.State) time.Duration {
 
 // Coordinator admits recovery messages, and passes each to its role.
 type Coordinator struct {
-	context *base.Context
-	shared  *Shared
-	vetoes  vetoRelay
-	early   earlyRequester
+	context   *base.Context
+	shared    *Shared
+	vetoes    vetoRelay
+	announcer announcer
+	early     earlyRequester
 	// roles is nil until the current height needs one.
 	roles *roles
 }
@@ -53,7 +54,7 @@ type roles struct {
 // NewCoordinator returns a coordinator that needs a view before any other call.
 func NewCoordinator(context *base.Context, shared *Shared) *Coordinator {
 	return &Coordinator{
-		context: context, shared: shared, vetoes: vetoRelay{Context: context},
+		context: context, shared: shared, vetoes: vetoRelay{Context: context}, announcer: announcer{Context: context},
 		early: earlyRequester{Context: context, shared: shared},
 	}
 }
@@ -145,6 +146,10 @@ func (c *Coordinator) RelayVetoes(message Message) {
 		c.vetoes.inspectRequests(message.GetRequest())
 	case message.GetVeto() != nil && isOwn:
 		c.vetoes.deliverVeto(message.GetVeto())
+	case message.GetAnnouncements() != nil && isOwn:
+		c.announcer.handleAnnouncements(message.GetAnnouncements())
+	case message.GetMemberVeto() != nil && isOwn:
+		c.announcer.deliverVeto(message.GetMemberVeto())
 	}
 }
 
@@ -192,11 +197,15 @@ func (c *Coordinator) HandleControl(control *protocol.ReplicaControl) {
 	for _, veto := range control.Vetoes {
 		c.vetoes.addVeto(veto)
 	}
+	for _, veto := range control.MemberVetoes {
+		c.announcer.sendVeto(veto)
+	}
 }
 
 // Advance runs whatever is due.
 func (c *Coordinator) Advance() {
 	c.vetoes.repeatVetoes()
+	c.announcer.repeatAnnouncements()
 	c.early.provePassedHalt()
 	if c.context.View.CaughtUp && !c.context.IsLive() {
 		r := c.loadRoles()

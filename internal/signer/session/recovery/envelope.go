@@ -31,7 +31,13 @@ func NewMessage(author chain.Address, queued base.Recovery) Message {
 	if err := payload.UnmarshalVT(queued.Payload); err != nil {
 		panic(err)
 	}
-	return Message{author, payload, queued.To == author && payload.GetAnswer() == nil, queued.Payload}
+	isForAuthor := queued.To == author && payload.GetAnswer() == nil && !queued.IsDirected
+	return Message{author, payload, isForAuthor, queued.Payload}
+}
+
+// ConcernsOnlyAuthor reports whether only the other nodes of the message's author have a use for it.
+func (m Message) ConcernsOnlyAuthor() bool {
+	return m.GetVeto() != nil || m.GetAnnouncements() != nil || m.GetMemberVeto() != nil
 }
 
 // IsBroadcast reports whether the message is a challenge or a bundle.
@@ -41,7 +47,13 @@ func (m Message) IsBroadcast() bool { return m.GetChallenge() != nil || m.GetBun
 func EncodeEnvelopes(messages []Message) (payloads [][]byte) {
 	envelope, size := &recoverypb.Payload{Version: payloadVersion}, 0
 	var lastChainData []byte
+	// The keys of one cluster mostly have the same announcements. Their addresses fit beside maxEnvelopeBytes.
+	announcing := map[string]*recoverypb.Part{}
 	for _, message := range messages {
+		if first := announcing[string(message.encoded)]; first != nil {
+			first.OtherAuthors = append(first.OtherAuthors, message.Author[:])
+			continue
+		}
 		part := &recoverypb.Part{Author: message.Author[:], Payload: message.encoded, IsForAuthor: message.IsForAuthor}
 		shortened, chainData := part, lastChainData
 		if answer := message.GetAnswer(); answer != nil {
@@ -56,9 +68,13 @@ func EncodeEnvelopes(messages []Message) (payloads [][]byte) {
 		if size > 0 && size+shortened.SizeVT()+framingBytes > maxEnvelopeBytes {
 			payloads = append(payloads, chain.MustMarshal(envelope))
 			envelope.Parts, size, shortened = nil, 0, part
+			clear(announcing)
 			if message.GetAnswer() == nil {
 				chainData = nil
 			}
+		}
+		if message.GetAnnouncements() != nil {
+			announcing[string(message.encoded)] = part
 		}
 		envelope.Parts = append(envelope.Parts, shortened)
 		size, lastChainData = size+shortened.SizeVT()+framingBytes, chainData
@@ -86,26 +102,34 @@ func DecodeMessages(origins []chain.Address, encoded []byte) (messages []Message
 	if err != nil || len(origins) == 0 {
 		return nil
 	}
-	findOrigin := func(author []byte) int {
-		return slices.IndexFunc(origins, func(origin chain.Address) bool { return bytes.Equal(origin[:], author) })
-	}
 	if len(payload.Parts) == 0 {
 		challenge := payload.GetChallenge()
 		if challenge == nil {
 			challenge = payload.GetBundle().GetChallenge()
 		}
-		return []Message{{origins[max(findOrigin(challenge.GetCollector()), 0)], payload, false, encoded}}
+		isCollector := func(origin chain.Address) bool { return bytes.Equal(origin[:], challenge.GetCollector()) }
+		return []Message{{origins[max(slices.IndexFunc(origins, isCollector), 0)], payload, false, encoded}}
+	}
+	originIndexes := make(map[string]int, len(origins))
+	for index, origin := range slices.Backward(origins) {
+		originIndexes[string(origin[:])] = index
 	}
 	var last *recoverypb.Answer
 	// A repetition costs its sender nothing, and the collector as much as the original.
 	repeatCounts := make([]int, len(origins))
 	for _, part := range payload.Parts {
 		content, err := DecodePayload(part.Payload)
-		answer, index := content.GetAnswer(), findOrigin(part.Author)
+		answer := content.GetAnswer()
+		index, isOrigin := originIndexes[string(part.Author)]
 		if answer != nil && !part.RepeatsChainData {
 			last = answer
 		}
-		if err != nil || index < 0 || len(content.Parts) > 0 {
+		for _, author := range part.OtherAuthors {
+			if otherIndex, found := originIndexes[string(author)]; found && content.GetAnnouncements() != nil {
+				messages = append(messages, Message{origins[otherIndex], content, part.IsForAuthor, part.Payload})
+			}
+		}
+		if err != nil || !isOrigin || len(content.Parts) > 0 {
 			continue
 		}
 		if answer != nil && part.RepeatsChainData {

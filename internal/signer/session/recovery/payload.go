@@ -17,7 +17,7 @@ const (
 	MaxValidators = chain.MaxActiveValidators
 )
 
-// NewPayload wraps one of the five messages of a recoverypb.Payload.
+// NewPayload wraps one of the messages of a recoverypb.Payload.
 func NewPayload(height int64, message any) *recoverypb.Payload {
 	payload := &recoverypb.Payload{Version: payloadVersion, Height: height}
 	switch message := message.(type) {
@@ -31,6 +31,10 @@ func NewPayload(height int64, message any) *recoverypb.Payload {
 		payload.Message = &recoverypb.Payload_Bundle{Bundle: message}
 	case *recoverypb.Veto:
 		payload.Message = &recoverypb.Payload_Veto{Veto: message}
+	case *recoverypb.Announcements:
+		payload.Message = &recoverypb.Payload_Announcements{Announcements: message}
+	case *recoverypb.MemberVeto:
+		payload.Message = &recoverypb.Payload_MemberVeto{MemberVeto: message}
 	default:
 		panic(fmt.Sprintf("%T is not a recovery message", message))
 	}

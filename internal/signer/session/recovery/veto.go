@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// vetoSendCount is how often a veto is sent. A clone that has its proof causes no further challenge, so nothing
-	// else would replace a lost veto.
+	// vetoSendCount is how often a veto is sent. A fenced author answers no announcement, so nothing else would replace
+	// a lost one.
 	vetoSendCount = 4
 	maxOpenVetoes = 4 * protocol.MaxReplicas
 )
@@ -38,7 +38,9 @@ type openVeto struct {
 func (r *vetoRelay) handleChallenge(challenge *proofpb.Challenge) {
 	own := &proofpb.AttestationRequest{Validator: r.Address[:]}
 	for _, status := range r.inspectRequests(challenge.Requests...) {
-		if status.Fence != nil {
+		// A replica that is vetoed already would get a veto for each new nonce.
+		mayProve := func(group protocol.GroupStatus) bool { return group.Listed || group.Member }
+		if status.Fence != nil && slices.ContainsFunc(status.Groups, mayProve) {
 			addNonce(own, status)
 		}
 	}

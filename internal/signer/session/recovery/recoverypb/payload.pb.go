@@ -161,6 +161,187 @@ func (x *Veto) GetMinSequence() uint64 {
 	return 0
 }
 
+// A protocol.Announcement.
+type Announcement struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Sequence       uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ClusterTag     uint64                 `protobuf:"fixed64,2,opt,name=cluster_tag,json=clusterTag,proto3" json:"cluster_tag,omitempty"`
+	Index          uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Process        uint64                 `protobuf:"fixed64,4,opt,name=process,proto3" json:"process,omitempty"`
+	IsReplacement  bool                   `protobuf:"varint,5,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	RetiredIndexes uint32                 `protobuf:"varint,6,opt,name=retired_indexes,json=retiredIndexes,proto3" json:"retired_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Announcement) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Announcement) GetClusterTag() uint64 {
+	if x != nil {
+		return x.ClusterTag
+	}
+	return 0
+}
+
+func (x *Announcement) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Announcement) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Announcement) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
+func (x *Announcement) GetRetiredIndexes() uint32 {
+	if x != nil {
+		return x.RetiredIndexes
+	}
+	return 0
+}
+
+type Announcements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Announcement        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcements) Reset() {
+	*x = Announcements{}
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcements) ProtoMessage() {}
+
+func (x *Announcements) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcements.ProtoReflect.Descriptor instead.
+func (*Announcements) Descriptor() ([]byte, []int) {
+	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Announcements) GetEntries() []*Announcement {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type MemberVeto struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Announcement  *Announcement          `protobuf:"bytes,1,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberVeto) Reset() {
+	*x = MemberVeto{}
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberVeto) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberVeto) ProtoMessage() {}
+
+func (x *MemberVeto) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberVeto.ProtoReflect.Descriptor instead.
+func (*MemberVeto) Descriptor() ([]byte, []int) {
+	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MemberVeto) GetAnnouncement() *Announcement {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
+}
+
+func (x *MemberVeto) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // The message of one key of the sending node.
 type Part struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -170,14 +351,16 @@ type Part struct {
 	// The answer has the pending claims and the polka of the previous one.
 	RepeatsChainData bool `protobuf:"varint,3,opt,name=repeats_chain_data,json=repeatsChainData,proto3" json:"repeats_chain_data,omitempty"`
 	// The message concerns only the other nodes of its author.
-	IsForAuthor   bool `protobuf:"varint,4,opt,name=is_for_author,json=isForAuthor,proto3" json:"is_for_author,omitempty"`
+	IsForAuthor bool `protobuf:"varint,4,opt,name=is_for_author,json=isForAuthor,proto3" json:"is_for_author,omitempty"`
+	// Further keys of the node that have the same announcements.
+	OtherAuthors  [][]byte `protobuf:"bytes,5,rep,name=other_authors,json=otherAuthors,proto3" json:"other_authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +372,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[2]
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +385,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{2}
+	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Part) GetAuthor() []byte {
@@ -233,6 +416,13 @@ func (x *Part) GetIsForAuthor() bool {
 	return false
 }
 
+func (x *Part) GetOtherAuthors() [][]byte {
+	if x != nil {
+		return x.OtherAuthors
+	}
+	return nil
+}
+
 // Travels between the nodes of validators.
 type Payload struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -245,6 +435,8 @@ type Payload struct {
 	//	*Payload_Answer
 	//	*Payload_Bundle
 	//	*Payload_Veto
+	//	*Payload_Announcements
+	//	*Payload_MemberVeto
 	Message isPayload_Message `protobuf_oneof:"message"`
 	// Only a node with several keys sends parts. It then leaves height and message unset.
 	Parts         []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
@@ -254,7 +446,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3]
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +458,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3]
+	mi := &file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +471,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{3}
+	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Payload) GetVersion() uint32 {
@@ -348,6 +540,24 @@ func (x *Payload) GetVeto() *Veto {
 	return nil
 }
 
+func (x *Payload) GetAnnouncements() *Announcements {
+	if x != nil {
+		if x, ok := x.Message.(*Payload_Announcements); ok {
+			return x.Announcements
+		}
+	}
+	return nil
+}
+
+func (x *Payload) GetMemberVeto() *MemberVeto {
+	if x != nil {
+		if x, ok := x.Message.(*Payload_MemberVeto); ok {
+			return x.MemberVeto
+		}
+	}
+	return nil
+}
+
 func (x *Payload) GetParts() []*Part {
 	if x != nil {
 		return x.Parts
@@ -379,6 +589,14 @@ type Payload_Veto struct {
 	Veto *Veto `protobuf:"bytes,7,opt,name=veto,proto3,oneof"`
 }
 
+type Payload_Announcements struct {
+	Announcements *Announcements `protobuf:"bytes,9,opt,name=announcements,proto3,oneof"`
+}
+
+type Payload_MemberVeto struct {
+	MemberVeto *MemberVeto `protobuf:"bytes,10,opt,name=member_veto,json=memberVeto,proto3,oneof"`
+}
+
 func (*Payload_Request) isPayload_Message() {}
 
 func (*Payload_Challenge) isPayload_Message() {}
@@ -388,6 +606,10 @@ func (*Payload_Answer) isPayload_Message() {}
 func (*Payload_Bundle) isPayload_Message() {}
 
 func (*Payload_Veto) isPayload_Message() {}
+
+func (*Payload_Announcements) isPayload_Message() {}
+
+func (*Payload_MemberVeto) isPayload_Message() {}
 
 var File_internal_signer_session_recovery_recoverypb_payload_proto protoreflect.FileDescriptor
 
@@ -403,12 +625,27 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
-	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\x8a\x01\n" +
+	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\xcb\x01\n" +
+	"\fAnnouncement\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vcluster_tag\x18\x02 \x01(\x06R\n" +
+	"clusterTag\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
+	"\aprocess\x18\x04 \x01(\x06R\aprocess\x12%\n" +
+	"\x0eis_replacement\x18\x05 \x01(\bR\risReplacement\x12'\n" +
+	"\x0fretired_indexes\x18\x06 \x01(\rR\x0eretiredIndexes\"J\n" +
+	"\rAnnouncements\x129\n" +
+	"\aentries\x18\x01 \x03(\v2\x1f.haltsafe.recovery.AnnouncementR\aentries\"o\n" +
+	"\n" +
+	"MemberVeto\x12C\n" +
+	"\fannouncement\x18\x01 \x01(\v2\x1f.haltsafe.recovery.AnnouncementR\fannouncement\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaf\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\fR\x06author\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12,\n" +
 	"\x12repeats_chain_data\x18\x03 \x01(\bR\x10repeatsChainData\x12\"\n" +
-	"\ris_for_author\x18\x04 \x01(\bR\visForAuthor\"\x86\x03\n" +
+	"\ris_for_author\x18\x04 \x01(\bR\visForAuthor\x12#\n" +
+	"\rother_authors\x18\x05 \x03(\fR\fotherAuthors\"\x92\x04\n" +
 	"\aPayload\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\x12>\n" +
@@ -416,7 +653,11 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\tchallenge\x18\x04 \x01(\v2\x19.haltsafe.proof.ChallengeH\x00R\tchallenge\x123\n" +
 	"\x06answer\x18\x05 \x01(\v2\x19.haltsafe.recovery.AnswerH\x00R\x06answer\x120\n" +
 	"\x06bundle\x18\x06 \x01(\v2\x16.haltsafe.proof.BundleH\x00R\x06bundle\x12-\n" +
-	"\x04veto\x18\a \x01(\v2\x17.haltsafe.recovery.VetoH\x00R\x04veto\x12-\n" +
+	"\x04veto\x18\a \x01(\v2\x17.haltsafe.recovery.VetoH\x00R\x04veto\x12H\n" +
+	"\rannouncements\x18\t \x01(\v2 .haltsafe.recovery.AnnouncementsH\x00R\rannouncements\x12@\n" +
+	"\vmember_veto\x18\n" +
+	" \x01(\v2\x1d.haltsafe.recovery.MemberVetoH\x00R\n" +
+	"memberVeto\x12-\n" +
 	"\x05parts\x18\b \x03(\v2\x17.haltsafe.recovery.PartR\x05partsB\t\n" +
 	"\amessageBJZHgithub.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypbb\x06proto3"
 
@@ -432,34 +673,41 @@ func file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescGZIP(
 	return file_internal_signer_session_recovery_recoverypb_payload_proto_rawDescData
 }
 
-var file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_signer_session_recovery_recoverypb_payload_proto_goTypes = []any{
 	(*Answer)(nil),                     // 0: haltsafe.recovery.Answer
 	(*Veto)(nil),                       // 1: haltsafe.recovery.Veto
-	(*Part)(nil),                       // 2: haltsafe.recovery.Part
-	(*Payload)(nil),                    // 3: haltsafe.recovery.Payload
-	(*signerpb.Attestation)(nil),       // 4: haltsafe.signer.Attestation
-	(*signerpb.PendingList)(nil),       // 5: haltsafe.signer.PendingList
-	(*chainpb.VoteGroup)(nil),          // 6: haltsafe.chain.VoteGroup
-	(*proofpb.AttestationRequest)(nil), // 7: haltsafe.proof.AttestationRequest
-	(*proofpb.Challenge)(nil),          // 8: haltsafe.proof.Challenge
-	(*proofpb.Bundle)(nil),             // 9: haltsafe.proof.Bundle
+	(*Announcement)(nil),               // 2: haltsafe.recovery.Announcement
+	(*Announcements)(nil),              // 3: haltsafe.recovery.Announcements
+	(*MemberVeto)(nil),                 // 4: haltsafe.recovery.MemberVeto
+	(*Part)(nil),                       // 5: haltsafe.recovery.Part
+	(*Payload)(nil),                    // 6: haltsafe.recovery.Payload
+	(*signerpb.Attestation)(nil),       // 7: haltsafe.signer.Attestation
+	(*signerpb.PendingList)(nil),       // 8: haltsafe.signer.PendingList
+	(*chainpb.VoteGroup)(nil),          // 9: haltsafe.chain.VoteGroup
+	(*proofpb.AttestationRequest)(nil), // 10: haltsafe.proof.AttestationRequest
+	(*proofpb.Challenge)(nil),          // 11: haltsafe.proof.Challenge
+	(*proofpb.Bundle)(nil),             // 12: haltsafe.proof.Bundle
 }
 var file_internal_signer_session_recovery_recoverypb_payload_proto_depIdxs = []int32{
-	4, // 0: haltsafe.recovery.Answer.attestation:type_name -> haltsafe.signer.Attestation
-	5, // 1: haltsafe.recovery.Answer.pending:type_name -> haltsafe.signer.PendingList
-	6, // 2: haltsafe.recovery.Answer.polka:type_name -> haltsafe.chain.VoteGroup
-	7, // 3: haltsafe.recovery.Payload.request:type_name -> haltsafe.proof.AttestationRequest
-	8, // 4: haltsafe.recovery.Payload.challenge:type_name -> haltsafe.proof.Challenge
-	0, // 5: haltsafe.recovery.Payload.answer:type_name -> haltsafe.recovery.Answer
-	9, // 6: haltsafe.recovery.Payload.bundle:type_name -> haltsafe.proof.Bundle
-	1, // 7: haltsafe.recovery.Payload.veto:type_name -> haltsafe.recovery.Veto
-	2, // 8: haltsafe.recovery.Payload.parts:type_name -> haltsafe.recovery.Part
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: haltsafe.recovery.Answer.attestation:type_name -> haltsafe.signer.Attestation
+	8,  // 1: haltsafe.recovery.Answer.pending:type_name -> haltsafe.signer.PendingList
+	9,  // 2: haltsafe.recovery.Answer.polka:type_name -> haltsafe.chain.VoteGroup
+	2,  // 3: haltsafe.recovery.Announcements.entries:type_name -> haltsafe.recovery.Announcement
+	2,  // 4: haltsafe.recovery.MemberVeto.announcement:type_name -> haltsafe.recovery.Announcement
+	10, // 5: haltsafe.recovery.Payload.request:type_name -> haltsafe.proof.AttestationRequest
+	11, // 6: haltsafe.recovery.Payload.challenge:type_name -> haltsafe.proof.Challenge
+	0,  // 7: haltsafe.recovery.Payload.answer:type_name -> haltsafe.recovery.Answer
+	12, // 8: haltsafe.recovery.Payload.bundle:type_name -> haltsafe.proof.Bundle
+	1,  // 9: haltsafe.recovery.Payload.veto:type_name -> haltsafe.recovery.Veto
+	3,  // 10: haltsafe.recovery.Payload.announcements:type_name -> haltsafe.recovery.Announcements
+	4,  // 11: haltsafe.recovery.Payload.member_veto:type_name -> haltsafe.recovery.MemberVeto
+	5,  // 12: haltsafe.recovery.Payload.parts:type_name -> haltsafe.recovery.Part
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_session_recovery_recoverypb_payload_proto_init() }
@@ -467,12 +715,14 @@ func file_internal_signer_session_recovery_recoverypb_payload_proto_init() {
 	if File_internal_signer_session_recovery_recoverypb_payload_proto != nil {
 		return
 	}
-	file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_signer_session_recovery_recoverypb_payload_proto_msgTypes[6].OneofWrappers = []any{
 		(*Payload_Request)(nil),
 		(*Payload_Challenge)(nil),
 		(*Payload_Answer)(nil),
 		(*Payload_Bundle)(nil),
 		(*Payload_Veto)(nil),
+		(*Payload_Announcements)(nil),
+		(*Payload_MemberVeto)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -480,7 +730,7 @@ func file_internal_signer_session_recovery_recoverypb_payload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc), len(file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

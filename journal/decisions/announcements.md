@@ -1,0 +1,49 @@
+# Announcements: a veto that repeats until the next claim
+
+## The problem
+
+A model that wrote none of the code found eight ways to sign twice in a halt on 0.4.0 ([the bugs](../bugs/clone-outlasts-veto.md)). All had one cause. A clone was stopped by a single
+veto of a single challenge, and the absence of that veto counted as proof until the next claim. A process that entered by a peer proof sent no challenge. A veto reached one replica, in memory, and only if the
+two processes had the same identity and replica key.
+
+## The rule
+
+A process whose membership rests on a halt proof or a handover is *provisional*. Until a claim is in force it announces itself and the peers that it signs with, every 500 ms. Any running member
+that conflicts with an announcement vetoes it with the consensus key. The veto is logged. [The protocol](../../docs/design/signer-protocol.md#vetoes) has the table of conflicts.
+
+This is still no proof: the veto must arrive within two rounds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| No peer proof while vetoed, alone | Ends one of the eight. Six were reproduced on such a build |
+| Repeat the challenge through the collector | Every signer would do a majority read twice a second until the claims, and attesters would record a request of a handover's source. Not built |
+| Keep the old veto, and sign it with the consensus key | Rejected on paper. It does not name the identity, so any validator could put replica A's nonce under B's identity into a challenge, and B would fence A for good |
+| A veto fences the receiver's whole cluster | Rejected. One cloned replica whose veto crosses its original's would stop all three. Two majorities share an index, so a veto per index suffices, once peers pass announcements on and evict a vetoed peer |
+| One veto fences all keys of a process | Rejected. Whoever holds one consensus key could then stop the cluster's other keys. The cause of the 41 s delay with 1,000 keys was a pass over all keys per veto, not their number |
+| Announcements (chosen) | One payload per node. The end of the announcements is the acknowledgement, so nothing else is retried |
+
+For the superseded replica that a restart readmitted, a veto is not needed if the log is intact: a replica now logs a peer's incarnation before it replies, and a halt proof starts from the logged ones.
+
+For two nodes with one node key, the first idea was to trust the peer's report of the conflict. Any peer could then have kept a key fenced in every halt. So the two processes sign each other's random
+incarnation, which no earlier process can, and the peer only carries that proof. It costs one more dial of the refused process: 4.5 s in `TestReportSharedNodeKeyToBothNodes`.
+
+## What went wrong on the way
+
+- Announcements at a fixed 500 ms raised the messages of an overloaded recovery from under 426 to 576 a minute, and failed `TestSendFewerRecoveryMessagesInOverloadAndStillRecover`. The interval now includes the overload delay, as rounds do.
+- A suspended target announced itself, was vetoed by its restored source, and then needed two statements. It cannot sign, so it no longer announces.
+- A vetoed replica showed each new nonce to its original, which vetoed it again twice a second. With logged vetoes that was a write each time.
+- The stored veto was first reported before the log line of the start, where nobody looks. It now follows the first verified height.
+
+## Costs
+
+- A peer proof takes one more flush at both peers. A peer whose disk hangs gives none, so a restart beside it costs a claim, about four blocks. It cost no block before.
+  The two tests of counterexample 03 had a proof from a stalled disk. They now require that it waits, and check the same slots once the disk has resumed.
+- A restart no longer ends a veto. After a clone has vetoed its original, the operator must stop the clone and run `signer confirm-moved`, or wait for a live chain.
+- A surviving replica of a recovered cluster keeps all of its replacement fenced in a halt, where it fenced one replica. The operator's statement is false then.
+- Two nodes with one node key fence a restarted signer in a halt, even if it has no clone.
+- A node can fence its own key until the next claim or statement, by a false report of such a twin. It could already waste that key's votes.
+- While keys are provisional, the network carries at most 16 more floods a second, and each such node two messages a second to the key's other nodes.
+
+A clone that runs 0.4.0 announces nothing, and keeps that release's rules.
