@@ -105,6 +105,23 @@ func TestOfferSnapshotToApplicationBelowPrunedBlocks(t *testing.T) {
 	syncNode(t, node, source)
 }
 
+func TestAskPeersBeforeReplayToEmptyApplication(t *testing.T) {
+	t.Parallel()
+	for _, sourceOptions := range []executiontest.Options{pruningOptions, {}} {
+		network := executiontest.NewNetwork(t, 0, 10)
+		source := network.StartNode(t, sourceOptions)
+		options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: new(strictApplication).wrap}
+		node := network.StartNode(t, options)
+		require.NoError(t, node.ApplyBlock(t.Context(), source.CommitBlock(t)))
+		require.NoError(t, errors.Join(node.Close(), options.FS.RemoveAll("data/app")))
+		source.CommitTransferBlocks(t, 22, 1)
+		options.WrapApplication, options.ExpectsPeers, options.DeferInitChain = new(strictApplication).wrap, true, true
+		node = network.StartNode(t, options)
+		require.ErrorIs(t, node.GetMismatch().Cause, execution.ErrReplayDeferred)
+		syncNode(t, node, source)
+	}
+}
+
 func TestDeferInitChainWhileNoConfiguredPeerAnswers(t *testing.T) {
 	t.Parallel()
 	for _, expectsPeers := range []bool{false, true} {

@@ -17,6 +17,8 @@ import (
 const (
 	// initChainTimeout ends the wait for a quorum of the genesis validators, which InitChain may be about to replace.
 	initChainTimeout = 30 * time.Second
+	// peerAnswerTimeout is how long the replay to an empty application waits for an answer from any peer.
+	peerAnswerTimeout = 10 * time.Second
 	// resultsTimeout is how long a validator waits for a reachable quorum to supply the results of an unfinished block.
 	resultsTimeout = 3 * time.Second
 )
@@ -49,6 +51,8 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 			err = s.startChain(ctx, s.config.Now().Sub(startTime) > initChainTimeout)
 		case errors.Is(mismatch.Cause, execution.ErrRestorePending):
 			err = s.syncEmptyApplication(ctx)
+		case errors.Is(mismatch.Cause, execution.ErrReplayDeferred):
+			err = s.replayOrRestore(ctx, s.config.Now().Sub(startTime) > peerAnswerTimeout)
 		case errors.Is(mismatch.Cause, execution.ErrApplicationAhead):
 			err = s.followApplication(ctx, mismatch.ApplicationHeight)
 		case errors.Is(mismatch.Cause, execution.ErrUnfinishedBlock):
@@ -80,12 +84,14 @@ func (s *Syncer) logInitChainWait() {
 	}
 }
 
+func hasAnswered(status *peerStatus) bool { return status.base > 0 }
+
 // checkPeerContact reports whether the absence of blocks at peers means anything. An isolated node that ran
 // InitChain could not restore the snapshot that it may need.
 func (s *Syncer) checkPeerContact() bool {
 	const problem = "InitChain waits for an answer from any peer; if there is none, empty p2p.seeds and " +
 		"p2p.persistent_peers"
-	if s.config.ExpectsPeers && !s.peers.hasPeer(func(status *peerStatus) bool { return status.base > 0 }) {
+	if s.config.ExpectsPeers && !s.peers.hasPeer(hasAnswered) {
 		s.setProblem(problem)
 		return false
 	}
@@ -131,6 +137,17 @@ func (s *Syncer) syncEmptyApplication(ctx context.Context) error {
 		}
 	case s.peers.countPeers(hasPruned(height)) > 0:
 		return s.replacePrunedBlocks(ctx, height)
+	}
+	return nil
+}
+
+// replayOrRestore replays the stored blocks to an empty application, unless peers have pruned those that follow.
+func (s *Syncer) replayOrRestore(ctx context.Context, hasTimedOut bool) error {
+	switch height := s.getHeight() + 1; {
+	case s.peers.needsSnapshot(height) && !s.canFetchBlock(ctx, height):
+		return s.replacePrunedBlocks(ctx, height)
+	case hasTimedOut || s.peers.hasPeer(hasAnswered):
+		return s.config.Executor.RepeatHandshake(ctx)
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type Config struct {
 	// RetainBlocks is the number of recent blocks to keep; zero keeps all. Blocks at or above the
 	// application's RetainHeight are always kept, since a restart replays them.
 	RetainBlocks int64
+	// ExpectsPeers is set if the configuration names any peer.
+	ExpectsPeers bool
 	// Trusted applies to every block, whether consensus or catch-up supplies it.
 	Trusted TrustedBlock
 	// OnCommit, if set, is called once per applied block, in order, while the executor is locked.

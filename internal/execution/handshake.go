@@ -40,7 +40,8 @@ func (e *Executor) runHandshake(ctx context.Context, mayInitialize bool) error {
 	case err == nil:
 		e.markReady()
 	case errors.Is(err, ErrUninitialized) || errors.Is(err, ErrRestorePending) || errors.Is(err, ErrApplicationAhead) ||
-		errors.Is(err, ErrUnfinishedBlock) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged):
+		errors.Is(err, ErrReplayDeferred) || errors.Is(err, ErrUnfinishedBlock) ||
+		errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged):
 		e.mismatch.Store(&Mismatch{ApplicationHeight: info.LastBlockHeight, Cause: err})
 	default:
 		e.failure = fmt.Errorf("handshake with the application: %w", err)
@@ -120,6 +121,9 @@ func (e *Executor) checkInitChainDeferral(mayInitialize bool) error {
 	target, err := blockStore.LoadRestoreTarget()
 	if !mayInitialize && err == nil && target.State.Height > blockStore.Height() {
 		return ErrRestorePending
+	}
+	if !mayInitialize && e.config.ExpectsPeers && e.GetMismatch() == nil {
+		return ErrReplayDeferred
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ var (
 	ErrUninitialized = errors.New("InitChain has not run")
 	// ErrRestorePending means that an empty application gets no replay, because the node has last needed a snapshot.
 	ErrRestorePending = errors.New("a snapshot restore is unfinished")
+	// ErrReplayDeferred means that an empty application gets no replay yet, because it may need a snapshot instead.
+	ErrReplayDeferred = errors.New("its replay waits for peers to state whether they hold the next block")
 	// ErrApplicationAhead means that the store has lost blocks that the application has committed.
 	ErrApplicationAhead = errors.New("it is above the block store")
 	// ErrGenesisReplaced means that a deferred InitChain changed the validators or parameters with which the node
@@ -25,8 +27,8 @@ var (
 // Mismatch describes an application that does not hold the store's state, and cannot get it without peers.
 type Mismatch struct {
 	ApplicationHeight int64
-	// Cause matches ErrUninitialized, ErrRestorePending, ErrApplicationAhead, ErrUnfinishedBlock, or the store's
-	// ErrPruned or ErrDamaged.
+	// Cause matches ErrUninitialized, ErrRestorePending, ErrReplayDeferred, ErrApplicationAhead, ErrUnfinishedBlock,
+	// or the store's ErrPruned or ErrDamaged.
 	Cause error
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/routing"
 )
 
+func (c *Config) expectsPeers() bool { return len(c.P2P.Seeds)+len(c.P2P.PersistentPeers) > 0 }
+
 // openCatchup follows openNetwork.
 func (n *node) openCatchup() error {
 	trustedHash, err := n.config.Catchup.parseTrustedHash()
@@ -22,7 +24,7 @@ func (n *node) openCatchup() error {
 		SendToValidator: n.network.NewSender(catchupTopic), GetLoad: n.network.GetLoad, Assembler: n.network,
 		HasRespondingQuorum: n.hasRespondingQuorum,
 	}
-	catchupConfig.ExpectsPeers = len(n.config.P2P.Seeds)+len(n.config.P2P.PersistentPeers) > 0
+	catchupConfig.ExpectsPeers = n.config.expectsPeers()
 	if err := n.configureInitialTrust(&catchupConfig); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"time"
 
@@ -29,15 +30,11 @@ type queryParams struct {
 }
 
 func (s *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.ResultABCIInfo, error) {
-	var response *abci.ResponseInfo
-	err := s.runQuery(call, func() (err error) {
-		response, err = s.backend.Application.Info(call, &abci.RequestInfo{
-			Version:      compatibleVersion,
-			BlockVersion: cmtversion.BlockProtocol,
-			P2PVersion:   cmtversion.P2PProtocol,
-			AbciVersion:  cmtversion.ABCIVersion,
-		})
-		return err
+	response, err := runQuery(s, call, s.backend.Application.Info, &abci.RequestInfo{
+		Version:      compatibleVersion,
+		BlockVersion: cmtversion.BlockProtocol,
+		P2PVersion:   cmtversion.P2PProtocol,
+		AbciVersion:  cmtversion.ABCIVersion,
 	})
 	if err != nil {
 		return nil, err
@@ -51,12 +48,8 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 			return nil, err
 		}
 	}
-	var response *abci.ResponseQuery
-	err := s.runQuery(call, func() (err error) {
-		response, err = s.backend.Application.Query(call, &abci.RequestQuery{
-			Path: params.Path, Data: params.Data, Height: int64(params.Height), Prove: params.Prove,
-		})
-		return err
+	response, err := runQuery(s, call, s.backend.Application.Query, &abci.RequestQuery{
+		Path: params.Path, Data: params.Data, Height: int64(params.Height), Prove: params.Prove,
 	})
 	if err != nil {
 		return nil, err
@@ -113,16 +106,27 @@ func (s *Server) runCheck(call *jsonrpc.Call, check func(context.Context)) error
 	})
 }
 
-// runQuery holds no worker while an external application answers.
-func (s *Server) runQuery(call *jsonrpc.Call, query func() error) error {
-	if s.blocks.interpreter != nil {
-		return query()
-	}
-	if err := acquireSlot(s.querySlots); err != nil {
+// runQuery holds no worker while an external application answers. It reserves the memory of the response on arrival.
+func runQuery[Request any, Response interface{ Size() int }](
+	s *Server, call *jsonrpc.Call, send func(context.Context, Request) (Response, error), request Request,
+) (reserved Response, err error) {
+	query := func() error {
+		response, err := send(call, request)
+		if err == nil {
+			err = call.Reserve(base64.StdEncoding.EncodedLen(response.Size()))
+		}
+		if err == nil {
+			reserved = response
+		}
 		return err
 	}
-	defer func() { <-s.querySlots }()
-	return call.WaitInOrder(query)
+	if s.blocks.interpreter != nil {
+		err = query()
+	} else if err = acquireSlot(s.querySlots); err == nil {
+		defer func() { <-s.querySlots }()
+		err = call.WaitInOrder(query)
+	}
+	return reserved, err
 }
 
 func acquireSlot(slots chan<- struct{}) error {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
@@ -163,13 +162,7 @@ func (c *blockCache) readBlock(height int64) (*blockView, error) {
 		}
 		return encodeObject(member{"block_id", id.ToComet()}, member{"block", encoded})
 	})
-	view.encodeResults = sync.OnceValues(func() (json.RawMessage, error) {
-		var results []*abci.ExecTxResult
-		for index := range block.Transactions {
-			results = append(results, new(view.getResult(index)))
-		}
-		return cmtjson.Marshal(results)
-	})
+	view.encodeResults = sync.OnceValues(view.encodeTransactionResults)
 	view.getBlockEvents = sync.OnceValue(view.listBlockEvents)
 	return view, nil
 }

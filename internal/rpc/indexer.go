@@ -110,6 +110,9 @@ func (x *eventIndexer) followStore(ctx context.Context, database *pebble.DB) err
 			}
 			continue
 		}
+		if err := indexdb.WaitForCapacity(ctx, database); err != nil {
+			return err
+		}
 		var workTime time.Duration
 		if err := x.server.transport.RunOnWorker(ctx, "index events", func() (err error) {
 			startTime := time.Now()

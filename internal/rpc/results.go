@@ -3,8 +3,10 @@ package rpc
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
 
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
@@ -14,7 +16,31 @@ const (
 	eventsPerPage = 20_000
 	// maxUnpagedEvents is about what fits maxBufferedBytes. More are refused before they are encoded.
 	maxUnpagedEvents = 400_000
+	// maxResultsBytes leaves room for the request, and for the other members of the reply.
+	maxResultsBytes = maxBufferedBytes - 1<<20
 )
+
+// encodeTransactionResults gives up at maxResultsBytes. The results are not divided into pages, since a
+// client that reads only the first would miss deposits.
+func (v *blockView) encodeTransactionResults() (json.RawMessage, error) {
+	if len(v.Transactions) == 0 {
+		return json.RawMessage("null"), nil
+	}
+	parts, size := [][]byte{{'['}}, 0
+	for index := range v.Transactions {
+		encoded, err := cmtjson.Marshal(new(v.getResult(index)))
+		if err != nil {
+			return nil, err
+		}
+		if size += len(encoded) + 1; size > maxResultsBytes {
+			return nil, fmt.Errorf("the transaction results of block %d exceed one reply; read them in pages of tx_search "+
+				"with tx.height = %[1]d, and the block's own events from page=2 on", v.Header.Height)
+		}
+		parts = append(parts, encoded, []byte{','})
+	}
+	parts[len(parts)-1] = []byte{']'}
+	return slices.Concat(parts...), nil
+}
 
 type resultsParams struct {
 	Height *jsonrpc.Integer `json:"height"`
@@ -33,9 +59,11 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 	if view.eventsErr != nil && (params.Page == nil || *params.Page != 1) {
 		return nil, fmt.Errorf("block %d: %w, or read its transfers with page=1", view.Header.Height, view.eventsErr)
 	}
-	transactionResults, err := view.encodeResults()
-	if err != nil {
-		return nil, err
+	transactionResults := json.RawMessage("[]")
+	if params.Page == nil || *params.Page == 1 {
+		if transactionResults, err = view.encodeResults(); err != nil {
+			return nil, err
+		}
 	}
 	results, events := view.results, view.results.Events
 	members := []member{{"height", view.Header.Height}}
@@ -56,7 +84,7 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 		events = []abci.Event{}
 	default:
 		events = events[int(*page-2)*eventsPerPage:]
-		events, transactionResults = events[:min(len(events), eventsPerPage)], json.RawMessage("[]")
+		events = events[:min(len(events), eventsPerPage)]
 	}
 	if params.Page != nil {
 		members = append(members, member{"page_count", pageCount})
@@ -68,7 +96,7 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 		member{"consensus_param_updates", results.ConsensusParamUpdates},
 		member{"app_hash", results.AppHash},
 	)...)
-	if params.Page == nil && len(encoded) > maxBufferedBytes {
+	if params.Page == nil && len(encoded) > maxResultsBytes {
 		return nil, errTooLarge
 	}
 	return encoded, err

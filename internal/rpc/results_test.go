@@ -50,3 +50,18 @@ func TestTransactionLookupHasTheEventsOfBlockResults(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, found, search.Txs[0])
 }
+
+func TestOversizedTransactionResultsAreReadWithSearch(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.commitBlock(node.signTransfers(3))
+	node.rewriteBlock(1, func(_ *chain.Block, results *abci.ResponseFinalizeBlock) {
+		large := &abci.ExecTxResult{Log: strings.Repeat("x", maxBufferedBytes/3)}
+		results.TxResults = []*abci.ExecTxResult{large, large, large}
+	})
+	_, reply := node.sendRequest("/block_results?height=1&page=1", "")
+	require.Regexp(t, "-32603.*tx_search with tx.height = 1", reply)
+	_, reply = node.sendRequest("/block_results?height=1&page=2", "")
+	require.Contains(t, reply, `"page_count":"2"`)
+	_, reply = node.sendRequest(`/tx_search?query="tx.height=1"&per_page=1&page=3`, "")
+	require.True(t, strings.Contains(reply, `"total_count":"3"`) && len(reply) > maxBufferedBytes/3)
+}

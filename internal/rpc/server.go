@@ -85,9 +85,12 @@ func (s *Server) listMethods() map[string]jsonrpc.Method {
 		method.NeedsWebSocket = true
 		return method
 	}
+	// status must answer during an overload, but its cost grows with the keys and validators.
+	status := jsonrpc.NewMethod(s.getStatus)
+	status.HasReservedWorker = true
 	return map[string]jsonrpc.Method{
 		"health":              markCheap(jsonrpc.NewMethod(s.getHealth)),
-		"status":              markCheap(jsonrpc.NewMethod(s.getStatus)),
+		"status":              status,
 		"net_info":            jsonrpc.NewMethod(s.getNetworkInfo),
 		"genesis":             jsonrpc.NewMethod(s.genesis.getDocument),
 		"genesis_chunked":     jsonrpc.NewMethod(s.genesis.getChunk),

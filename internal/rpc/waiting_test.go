@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/client"
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 )
 
@@ -109,4 +111,27 @@ func TestPendingTransactionCanBeResentWhileANodeMayLackABlock(t *testing.T) {
 		_, err := client.New(node.url).Broadcast(t.Context(), transfer)
 		require.NoError(t, err)
 	}
+}
+
+func TestQueryResponsesAreChargedBeforeTheyWaitForWorker(t *testing.T) {
+	node := startTestNode(t, 1)
+	results := make(chan error, 3)
+	// In base64, each answer takes two fifths of the memory for replies.
+	answer := func(context.Context, any) (*abci.ResponseQuery, error) {
+		return &abci.ResponseQuery{Value: make([]byte, maxBufferedBytes*2/5*3/4)}, nil
+	}
+	methods := map[string]jsonrpc.Method{"list": jsonrpc.NewMethod(func(call *jsonrpc.Call, _ noParams) (any, error) {
+		for range 3 {
+			_, err := runQuery(node.server, call, answer, nil)
+			results <- err
+		}
+		return struct{}{}, nil
+	})}
+	node.stopServer()
+	node.server.transport = jsonrpc.NewServer(methods, node.server.config.getTransportLimits(), nil,
+		node.server.backend.Logger)
+	node.startServer()
+	node.sendRequest("/list", "")
+	require.NoError(t, errors.Join(<-results, <-results))
+	require.ErrorContains(t, <-results, "in transit exceed")
 }

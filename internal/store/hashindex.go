@@ -141,8 +141,9 @@ func (s *Store) mergeGroup(ctx context.Context, database *pebble.DB, group []gro
 				return err
 			}
 		}
-		if !platform.Sleep(ctx, mergeIdleFactor*time.Since(startTime)) {
-			return nil
+		platform.Sleep(ctx, mergeIdleFactor*time.Since(startTime))
+		if err := indexdb.WaitForCapacity(ctx, database); err != nil {
+			return err
 		}
 	}
 	batch := database.NewBatch()

@@ -11,5 +11,5 @@ decided until now, are kept only where both agreeing peers report the same.
 
 **Tests:** `TestRepairBlocksWhoseEventsDifferBetweenPeers`, which replaces a case that expected the failure, and `TestKeepOnlyTextsThatTwoPeersReport`.
 
-**Still open:** Two peers of one faulty operator confirm each other. Counting holders by stake fails behind sentries, which have none, so such a node would
+**Still open:** Two peers of one faulty operator confirm each other, as test/known/colluding_event_holders.py shows. Counting holders by stake fails behind sentries, which have none, so such a node would
 withhold every fetched event for good. Repairs by 0.3.0 are still served: withholding them all would take the events from archives whose peers have pruned those blocks.

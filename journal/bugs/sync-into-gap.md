@@ -12,7 +12,7 @@ header above it satisfies the trust rule, so false ranges cost 5 s at most. An e
 across a gap in the node's own store, or after a rejected snapshot, whose status now says to empty the application.
 
 **Open:** That first rejection remains for an emptied application of a node that is behind its peers' retention
-(`test/known/replay_before_snapshot.py`). Asking peers before every replay would avoid it, but delay each start of an in-memory application.
+([since fixed](replay-before-snapshot.md)). Asking peers before every replay would avoid it, but delay each start of an in-memory application.
 
 **Test:** `TestKeepApplicationEmptyBeforeAGap`, `TestFindNoGapBetweenAdjacentRangesOrBelowUnprovenHeight`.
 

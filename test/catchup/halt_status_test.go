@@ -28,6 +28,16 @@ func waitForStatus(t *testing.T, member *localnet.Member, matches func(*rpcclien
 	return status.Liveness
 }
 
+// waitUntilApplied returns once the nodes of who have applied the block that is the latest now.
+func waitUntilApplied(t *testing.T, network *localnet.Network, who string) {
+	height := network.GetHeight()
+	members, err := network.SelectMembers([]string{who})
+	require.NoError(t, err)
+	for _, member := range members {
+		waitForStatus(t, member, func(status *rpcclient.Status) bool { return status.Liveness.Height >= height })
+	}
+}
+
 // The restarted signers can vote at once, but need a halt proof before the next block.
 func TestNodeThatDecidesLastBlockLateReportsItsAge(t *testing.T) {
 	t.Parallel()
@@ -35,13 +45,15 @@ func TestNodeThatDecidesLastBlockLateReportsItsAge(t *testing.T) {
 	running, _ := selectNode(t, network, "node:1")
 	paused, _ := selectNode(t, network, "node:4")
 	waitForBlocks(t, network, 6)
-	time.Sleep(200 * time.Millisecond)
+	waitUntilApplied(t, network, "node")
 	resume := applyEvent(t, network, scenario.Pause, "node:4")
 	waitForBlocks(t, network, 1)
-	time.Sleep(200 * time.Millisecond)
+	waitUntilApplied(t, network, "node:1-3")
 	restart := applyEvent(t, network, scenario.Kill, "validator:2-3")
 	halt := waitForStatus(t, running, func(status *rpcclient.Status) bool { return status.Liveness.Halted })
-	time.Sleep(2 * time.Second)
+	waitForStatus(t, running, func(status *rpcclient.Status) bool {
+		return status.Liveness.SecondsSinceCommit >= halt.SecondsSinceCommit+2
+	})
 	require.NoError(t, restart())
 	require.NoError(t, resume())
 	actual := waitForStatus(t, paused, func(status *rpcclient.Status) bool {

@@ -1,6 +1,7 @@
 package catchup_test
 
 import (
+	"bytes"
 	"os"
 	"regexp"
 	"strings"
@@ -22,7 +23,23 @@ import (
 // observationTime is how long something that must not happen is given to happen.
 const observationTime = 5 * time.Second
 
-var precommitStepPattern = regexp.MustCompile(`"height/round/step": ?"\d+/\d+/6"`)
+var (
+	precommitStepPattern = regexp.MustCompile(`"height/round/step": ?"\d+/\d+/6"`)
+	twoPrecommitsPattern = regexp.MustCompile(`"precommits_bit_array": ?"BA\{3:(_xx|x_x|xx_)\}`)
+)
+
+// waitForTwoPrecommits returns once slow has requested its precommit, and observer has the other two of that round.
+func waitForTwoPrecommits(t *testing.T, slow, observer cmtclient.Client) {
+	require.Eventually(t, func() bool {
+		requested, slowErr := slow.ConsensusState(t.Context())
+		observed, observerErr := observer.ConsensusState(t.Context())
+		if slowErr != nil || observerErr != nil {
+			return false
+		}
+		step := precommitStepPattern.Find(requested.RoundState)
+		return step != nil && bytes.Contains(observed.RoundState, step) && twoPrecommitsPattern.Match(observed.RoundState)
+	}, waitTimeout, 10*time.Millisecond)
+}
 
 func startNetwork(t *testing.T, validatorCount, operatorCount int) *localnet.Network {
 	t.Parallel()
@@ -54,7 +71,7 @@ func queryState(t *testing.T, member *localnet.Member) error {
 // precommit, the last one, waits for the signer's slow disks. Only the operator's nodes return.
 func TestOldPrecommitsCommitNothingDuringOutage(t *testing.T) {
 	network := startNetwork(t, 3, 1)
-	survivor, _ := selectNode(t, network, "node:3")
+	survivor, survivorRPC := selectNode(t, network, "node:3")
 	_, primary := selectNode(t, network, "primary")
 	// On a starved machine the precommit can outrun the kill. That attempt proves nothing and is repeated.
 	for range 5 {
@@ -63,11 +80,7 @@ func TestOldPrecommitsCommitNothingDuringOutage(t *testing.T) {
 			Do: scenario.SlowDisk, Who: []string{"signer"}, FlushTime: new(scenario.Milliseconds(500)),
 		})
 		waitForBlocks(t, network, 1)
-		require.Eventually(t, func() bool {
-			state, err := primary.ConsensusState(t.Context())
-			return err == nil && precommitStepPattern.Match(state.RoundState)
-		}, waitTimeout, 10*time.Millisecond)
-		time.Sleep(150 * time.Millisecond) // The other two precommits reach validator 3.
+		waitForTwoPrecommits(t, primary, survivorRPC)
 		restartOperator := startEvent(t, network, scenario.Event{Do: scenario.Kill, Who: []string{"primary", "standby"}})
 		restartOutsider := startEvent(t, network, scenario.Event{Do: scenario.Kill, Who: []string{"validator:2"}})
 		endSlowDisk()

@@ -30,11 +30,7 @@ func TestHaltedNodeThatMayLackBlockAnswersOnlyForItsHeight(t *testing.T) {
 	// On a starved machine the cut can miss the precommits. That attempt proves nothing and is repeated.
 	for range 8 {
 		waitForBlocks(t, network, 3)
-		require.Eventually(t, func() bool {
-			state, err := primary.ConsensusState(t.Context())
-			return err == nil && precommitStepPattern.Match(state.RoundState)
-		}, waitTimeout, 10*time.Millisecond)
-		time.Sleep(150 * time.Millisecond) // The other two precommits reach the operator.
+		waitForTwoPrecommits(t, primary, primary)
 		heal := startEvent(t, network, scenario.Event{
 			Do: scenario.Cut, A: []string{"primary", "standby"}, B: []string{"validator:2-3"},
 		})

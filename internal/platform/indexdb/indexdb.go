@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	memtableSize = 8 << 20
 	maxMemtables = 4
 	maxOpenFiles = 128
+	// maxSublevels is Pebble's default for L0StopWritesThreshold.
+	maxSublevels          = 12
+	capacityCheckInterval = 10 * time.Millisecond
 	// The delay before a database is opened again doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = time.Minute
@@ -67,7 +71,7 @@ func (d *Database) Read(read func(*pebble.DB) error) error {
 }
 
 // Run keeps the database open until ctx ends. It calls maintain, the only writer, after each opening. maintain must
-// return when its context ends, which a failure of the database also causes.
+// return when its context ends, which a failure of the database also causes, and call WaitForCapacity before it writes.
 func (d *Database) Run(ctx context.Context, options Options, maintain func(context.Context, *pebble.DB) error) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := d.runUntilFailure(ctx, options, maintain)
@@ -91,8 +95,9 @@ func (d *Database) runUntilFailure(
 	defer recordFailure(nil)
 	opened, err := pebble.Open(options.Directory, &pebble.Options{
 		FS: options.FS, Logger: quietLogger{}, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize: cacheSize, MemTableSize: memtableSize, MemTableStopWritesThreshold: maxMemtables,
-		MaxOpenFiles: maxOpenFiles,
+		CacheSize: cacheSize, MemTableSize: memtableSize, MaxOpenFiles: maxOpenFiles,
+		// Nothing ends Pebble's write stall after a failed flush, so WaitForCapacity takes its place.
+		MemTableStopWritesThreshold: math.MaxInt32, L0StopWritesThreshold: math.MaxInt32,
 		EventListener: &pebble.EventListener{
 			BackgroundError: recordFailure,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -126,6 +131,18 @@ func (d *Database) runUntilFailure(
 	}
 	_ = opened.Close() // The next opening checks what was written.
 	return err
+}
+
+// WaitForCapacity returns once flushes and compactions have caught up with the writes, or with the error of ctx.
+func WaitForCapacity(ctx context.Context, database *pebble.DB) error {
+	for ctx.Err() == nil {
+		metrics := database.Metrics()
+		if metrics.MemTable.Size < maxMemtables*memtableSize && metrics.Levels[0].Sublevels < maxSublevels {
+			break
+		}
+		platform.Sleep(ctx, capacityCheckInterval)
+	}
+	return ctx.Err()
 }
 
 func (d *Database) setOpened(opened *pebble.DB) {

@@ -61,19 +61,32 @@ func TestDamagedDatabaseIsDeleted(t *testing.T) {
 }
 
 func TestFailingDiskEndsMaintenance(t *testing.T) {
-	var isFailing atomic.Bool
-	options := newOptions(t)
-	options.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			return errorfs.ErrInjected
-		}
+	for _, valueSize := range []int{1, 2 * maxMemtables * memtableSize} {
+		var isFailing atomic.Bool
+		options := newOptions(t)
+		options.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		err := new(Database).runUntilFailure(t.Context(), options, func(ctx context.Context, opened *pebble.DB) error {
+			isFailing.Store(true)
+			require.NoError(t, opened.Set([]byte("key"), make([]byte, valueSize), pebble.NoSync))
+			_, err := opened.AsyncFlush()
+			<-ctx.Done()
+			return err
+		})
+		require.ErrorIs(t, err, errorfs.ErrInjected)
+	}
+}
+
+func TestWaitForFlushOfLargeBatch(t *testing.T) {
+	err := new(Database).runUntilFailure(t.Context(), newOptions(t), func(ctx context.Context, opened *pebble.DB) error {
+		require.NoError(t, opened.Set([]byte("key"), make([]byte, maxMemtables*memtableSize), pebble.NoSync))
+		require.NoError(t, WaitForCapacity(ctx, opened))
+		require.NotZero(t, opened.Metrics().Flush.Count)
 		return nil
-	}))
-	err := new(Database).runUntilFailure(t.Context(), options, func(ctx context.Context, opened *pebble.DB) error {
-		isFailing.Store(true)
-		_, err := opened.AsyncFlush()
-		<-ctx.Done()
-		return err
 	})
-	require.ErrorIs(t, err, errorfs.ErrInjected)
+	require.NoError(t, err)
 }

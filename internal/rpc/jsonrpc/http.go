@@ -42,7 +42,9 @@ type Server struct {
 	origins  *cors.Cors
 	upgrader websocket.Upgrader
 
-	workers         *semaphore.Weighted
+	workers, requestSlots *semaphore.Weighted
+	// reservedWorker runs the methods with HasReservedWorker.
+	reservedWorker  *semaphore.Weighted
 	backgroundSlots chan struct{}
 	// backgroundHandoffs passes a slot, its worker and the end of its time slice to a waiting task.
 	backgroundHandoffs chan time.Time
@@ -58,7 +60,8 @@ type Server struct {
 func NewServer(methods map[string]Method, limits Limits, allowedOrigins []string, logger *slog.Logger) *Server {
 	server := &Server{
 		methods: methods, limits: limits, logger: logger,
-		workers:         semaphore.NewWeighted(int64(limits.WorkerCount)),
+		workers:      semaphore.NewWeighted(int64(limits.WorkerCount)),
+		requestSlots: semaphore.NewWeighted(int64(limits.WorkerCount)), reservedWorker: semaphore.NewWeighted(1),
 		backgroundSlots: make(chan struct{}, limits.WorkerCount), backgroundHandoffs: make(chan time.Time),
 		requestRate: rate.NewLimiter(rate.Limit(limits.MaxRequestsPerSecond), max(1, limits.MaxRequestsPerSecond/10)),
 	}

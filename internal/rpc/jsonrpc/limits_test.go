@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -118,16 +119,76 @@ func TestRequestOvertakesDueSubscriptions(t *testing.T) {
 	})
 }
 
+func TestBackgroundTaskOvertakesQueuedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestDuration = 100 * time.Millisecond
+		server := newTestServer(testLimits)
+		server.methods["scan"] = newSleepingMethod(requestDuration)
+		var scanners sync.WaitGroup
+		defer scanners.Wait()
+		for range 20 {
+			scanners.Go(func() { sendRequest(server, "/scan", "") })
+		}
+		synctest.Wait()
+		start := time.Now()
+		require.NoError(t, server.RunOnWorker(t.Context(), "index", func() error { return nil }))
+		require.Equal(t, requestDuration, time.Since(start))
+	})
+}
+
+func TestReservedWorkerRunsOneRequestAtATimeBesideOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, status := newTestServer(testLimits), newSleepingMethod(time.Millisecond)
+		status.HasReservedWorker = true
+		server.methods["scan"], server.methods["status"] = newSleepingMethod(time.Second), status
+		var scanners, pollers sync.WaitGroup
+		defer scanners.Wait()
+		scanners.Go(func() { sendRequest(server, "/scan", "") })
+		synctest.Wait()
+		start := time.Now()
+		for range 5 {
+			pollers.Go(func() { sendRequest(server, "/status", "") })
+		}
+		pollers.Wait()
+		require.Equal(t, 5*time.Millisecond, time.Since(start))
+	})
+}
+
+func newSleepingMethod(duration time.Duration) Method {
+	return NewMethod(func(*Call, struct{}) (struct{}, error) {
+		time.Sleep(duration)
+		return struct{}{}, nil
+	})
+}
+
+func TestReservedMemoryCountsUntilTheResultReplacesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(testLimits)
+		server.methods["hold"] = NewMethod(func(call *Call, _ struct{}) (string, error) {
+			if err := call.Reserve(3 << 20); err != nil {
+				return "", err
+			}
+			return strings.Repeat("x", 3<<20), call.Wait(func() error {
+				time.Sleep(time.Second)
+				return nil
+			})
+		})
+		var first sync.WaitGroup
+		first.Go(func() { assert.Equal(t, http.StatusOK, sendRequest(server, "/hold", "").Code) })
+		synctest.Wait()
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(server, "/hold", "").Code)
+		first.Wait()
+		require.Zero(t, server.bufferedBytes.Load())
+	})
+}
+
 func TestShortSubscriptionsShareOneTurnBetweenLongRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestDuration = 100 * time.Millisecond
 		limits := testLimits
 		limits.WorkerCount = 1
 		server := newTestServer(limits)
-		server.methods["scan"] = NewMethod(func(*Call, struct{}) (struct{}, error) {
-			time.Sleep(requestDuration)
-			return struct{}{}, nil
-		})
+		server.methods["scan"] = newSleepingMethod(requestDuration)
 		var scanners, subscriptions sync.WaitGroup
 		defer scanners.Wait()
 		for range 2 {

@@ -106,7 +106,7 @@ func (c *Call) WaitInOrder(wait func() error) error {
 	c.releaseWorker()
 	waitErr := wait()
 	// The request is already admitted and may have had effects, so no queue timeout applies.
-	err := c.server.workers.Acquire(c, 1)
+	err := c.server.acquireWorker(c)
 	c.hasWorker = err == nil
 	return cmp.Or(waitErr, err)
 }
@@ -114,17 +114,17 @@ func (c *Call) WaitInOrder(wait func() error) error {
 func (c *Call) releaseWorker() {
 	if c.hasWorker {
 		c.hasWorker = false
-		c.server.workers.Release(1)
+		c.server.releaseWorker()
 	}
 }
 
 // parseMessage splits a message into its requests.
 func (s *Server) parseMessage(ctx context.Context, message []byte) (requests []request, isBatch bool, err error) {
 	if len(message) > smallMessageBytes {
-		if err := s.acquireWorker(ctx); err != nil {
+		if err := admitRequest(ctx, s.acquireWorker); err != nil {
 			return nil, false, err
 		}
-		defer s.workers.Release(1)
+		defer s.releaseWorker()
 	}
 	decoder := json.NewDecoder(bytes.NewReader(message))
 	if isBatch = bytes.HasPrefix(bytes.TrimSpace(message), []byte("[")); !isBatch {
@@ -215,8 +215,15 @@ func (s *Server) execute(
 	if !found || (method.NeedsWebSocket && call.Connection == nil) {
 		return nil, newMethodNotFoundError(name)
 	}
-	if !method.IsCheap {
-		if err := s.acquireWorker(call); err != nil {
+	switch {
+	case method.HasReservedWorker:
+		err := admitRequest(call, func(ctx context.Context) error { return s.reservedWorker.Acquire(ctx, 1) })
+		if err != nil {
+			return nil, err
+		}
+		defer s.reservedWorker.Release(1)
+	case !method.IsCheap:
+		if err := admitRequest(call, s.acquireWorker); err != nil {
 			return nil, err
 		}
 		call.hasWorker = true

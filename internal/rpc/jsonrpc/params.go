@@ -15,6 +15,8 @@ import (
 type Method struct {
 	// IsCheap exempts a method that only reads memory from waiting for a worker.
 	IsCheap bool
+	// HasReservedWorker runs a short method that never waits on a worker that no other kind of request can occupy.
+	HasReservedWorker bool
 	// NeedsWebSocket hides the method from HTTP clients.
 	NeedsWebSocket bool
 

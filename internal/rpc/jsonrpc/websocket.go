@@ -144,6 +144,12 @@ func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Reque
 	connection.Go(connection.sendPings)
 	extendDeadline := func(string) error { return socket.SetReadDeadline(time.Now().Add(silenceTimeout)) }
 	socket.SetPongHandler(extendDeadline)
+	// The library's handler sets a write deadline of 1 s, which would also apply to a blocked flush of SendResults.
+	socket.SetPingHandler(func(data string) error {
+		connection.writeMutex.Lock()
+		defer connection.writeMutex.Unlock()
+		return socket.WriteControl(websocket.PongMessage, []byte(data), time.Now().Add(transferTimeout))
+	})
 
 	callSlots := make(chan struct{}, maxConcurrentCalls)
 	for {

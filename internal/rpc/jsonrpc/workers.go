@@ -5,16 +5,34 @@ import (
 	"time"
 )
 
-// backgroundTimeSlice is how long background tasks may pass a worker to each other before a request gets it.
-const backgroundTimeSlice = 20 * time.Millisecond
+// Background tasks may pass a worker to each other for as long as they have waited for it, within these bounds.
+const (
+	minBackgroundSlice = 20 * time.Millisecond
+	maxBackgroundSlice = 500 * time.Millisecond
+)
 
+// acquireWorker waits for a request slot first. Only as many requests as there are workers then compete with the
+// background tasks, so the two take turns however many requests wait.
 func (s *Server) acquireWorker(ctx context.Context) error {
-	if s.workers.TryAcquire(1) {
-		return nil
+	err := s.requestSlots.Acquire(ctx, 1)
+	if err == nil {
+		if err = s.workers.Acquire(ctx, 1); err != nil {
+			s.requestSlots.Release(1)
+		}
 	}
+	return err
+}
+
+func (s *Server) releaseWorker() {
+	s.workers.Release(1)
+	s.requestSlots.Release(1)
+}
+
+// admitRequest refuses a request for which acquire waits too long.
+func admitRequest(ctx context.Context, acquire func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
 	defer cancel()
-	if s.workers.Acquire(ctx, 1) != nil {
+	if acquire(ctx) != nil {
 		return NewServerError("server is overloaded: no worker was free for %v", maxQueueTime)
 	}
 	return nil
@@ -22,7 +40,7 @@ func (s *Server) acquireWorker(ctx context.Context) error {
 
 // RunOnWorker runs work that no request triggered, such as encoding events, within the CPU limit. Only as many
 // such tasks as there are workers compete with requests, however many are due. Each turn serves as many as fit in
-// backgroundTimeSlice, so that a short task does not wait for one long request per task ahead of it.
+// its time slice, so that a short task does not wait for one long request per task ahead of it.
 func (s *Server) RunOnWorker(ctx context.Context, name string, work func() error) (err error) {
 	var sliceEnd time.Time
 	select {
@@ -30,11 +48,12 @@ func (s *Server) RunOnWorker(ctx context.Context, name string, work func() error
 		return ctx.Err()
 	case sliceEnd = <-s.backgroundHandoffs:
 	case s.backgroundSlots <- struct{}{}:
+		startTime := time.Now()
 		if err := s.workers.Acquire(ctx, 1); err != nil {
 			<-s.backgroundSlots
 			return err
 		}
-		sliceEnd = time.Now().Add(backgroundTimeSlice)
+		sliceEnd = time.Now().Add(min(max(time.Since(startTime), minBackgroundSlice), maxBackgroundSlice))
 	}
 	defer s.releaseBackgroundWorker(sliceEnd)
 	defer s.recoverPanic(name, &err)
