@@ -95,9 +95,9 @@ type Executor struct {
 	// mutex serializes the application's consensus connection and every change of the state.
 	mutex sync.Mutex
 	// failure is set once the application and the store may disagree.
-	failure      error
-	powerRange   powerRange
-	ownExtension ownExtension
+	failure          error
+	powerRange       powerRange
+	extensionAnswers extensionAnswers
 	// repeatedHeight, if not zero, is that of RepeatUnfinishedBlock.
 	repeatedHeight int64
 }

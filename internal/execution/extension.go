@@ -19,29 +19,65 @@ type VoteExtender struct {
 	precommit chain.Message
 }
 
-// ownExtension is the application's answer for a precommit. All keys of the node sign it.
-type ownExtension struct {
-	precommit chain.Message
-	data      []byte
+// OwnExtension is the application's extension of a precommit, and the keys that may sign it.
+type OwnExtension struct {
+	Data []byte
+	// Keys omits those for which the application itself rejects Data. Such an extension would displace a good one
+	// from the key's other node.
+	Keys []chain.PublicKey
+}
+
+// extensionAnswers holds the application's answers for one precommit, so that each is asked for once.
+type extensionAnswers struct {
+	precommit  chain.Message
+	data       []byte
+	isAccepted map[chain.PublicKey]bool
 }
 
 // ExtendVote is VoteExtender.ExtendVote for a valid block of the next height.
-func (e *Executor) ExtendVote(ctx context.Context, block *chain.Block, precommit chain.Message) ([]byte, error) {
+func (e *Executor) ExtendVote(
+	ctx context.Context, block *chain.Block, precommit chain.Message, keys []chain.PublicKey,
+) (OwnExtension, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	state, err := e.getStateBefore(precommit.Height)
 	if err != nil {
-		return nil, err
+		return OwnExtension{}, err
 	}
-	return VoteExtender{state, e, block, precommit}.ExtendVote(ctx)
+	return VoteExtender{state, e, block, precommit}.ExtendVote(ctx, keys)
 }
 
-// ExtendVote returns the extension of the precommit. It asks the application once.
-func (x VoteExtender) ExtendVote(ctx context.Context) ([]byte, error) {
-	own := &x.executor.ownExtension
-	if own.precommit == x.precommit {
-		return own.data, nil
+// ExtendVote returns the extension of the precommit for those of keys that are validators.
+func (x VoteExtender) ExtendVote(ctx context.Context, keys []chain.PublicKey) (OwnExtension, error) {
+	answers := &x.executor.extensionAnswers
+	if answers.precommit != x.precommit {
+		data, err := x.requestExtension(ctx)
+		if err != nil {
+			return OwnExtension{}, err
+		}
+		*answers = extensionAnswers{x.precommit, data, map[chain.PublicKey]bool{}}
 	}
+	own := OwnExtension{Data: answers.data}
+	for _, key := range keys {
+		index, isValidator := x.State.Validators.IndexOf(key.Address())
+		if _, isKnown := answers.isAccepted[key]; isValidator && !isKnown {
+			isAccepted, err := x.VerifyExtension(ctx, index, own.Data)
+			if err != nil {
+				return OwnExtension{}, err
+			}
+			if answers.isAccepted[key] = isAccepted; !isAccepted {
+				x.executor.config.Logger.Warn("the application rejects its own vote extension, so this node does not send it",
+					"height", x.precommit.Height, "validator", key.Address())
+			}
+		}
+		if answers.isAccepted[key] {
+			own.Keys = append(own.Keys, key)
+		}
+	}
+	return own, nil
+}
+
+func (x VoteExtender) requestExtension(ctx context.Context) ([]byte, error) {
 	request := newFinalizeRequest(x.State, x.block, x.precommit.Block)
 	response, err := x.executor.config.Application.ExtendVote(ctx, &abci.RequestExtendVote{
 		Hash: request.Hash, Height: request.Height, Time: request.Time, Txs: request.Txs,
@@ -55,8 +91,7 @@ func (x VoteExtender) ExtendVote(ctx context.Context) ([]byte, error) {
 		return nil, fmt.Errorf("ExtendVote at height %d returned %d bytes, limit is %d", request.Height, size,
 			chain.MaxExtensionBytes)
 	}
-	*own = ownExtension{x.precommit, response.VoteExtension}
-	return own.data, nil
+	return response.VoteExtension, nil
 }
 
 // VerifyExtension reports whether the application accepts data from the validator at index.

@@ -35,8 +35,8 @@ var errMissingExtensions = errors.New("accepted vote extensions hold two thirds 
 // extendPrecommits has the extensions of requests signed beside the precommits. It requires the mutex.
 func (n *node) extendPrecommits(requests []consensus.KeyRequest) {
 	height := n.height.getNumber()
-	if !n.height.State.Params.HasVoteExtensions(height) {
-		return
+	if !n.height.State.Params.HasVoteExtensions(height) || n.lastExtensions.Load().Accepted.Height == height {
+		return // collectExtensions repeats the stored ones.
 	}
 	keysByPrecommit := map[chain.Message][]chain.PublicKey{}
 	for _, request := range requests {
@@ -47,9 +47,9 @@ func (n *node) extendPrecommits(requests []consensus.KeyRequest) {
 	for precommit, keys := range keysByPrecommit {
 		if held := n.height.blocks[precommit.Block]; held != nil && held.valid {
 			n.startTask(func() error {
-				data, err := n.executor.ExtendVote(n.ctx, held.block, precommit)
+				own, err := n.executor.ExtendVote(n.ctx, held.block, precommit, keys)
 				if err == nil {
-					n.signer.SignExtension(keys, precommit, data)
+					n.signer.SignExtension(own.Keys, precommit, own.Data)
 				}
 				return err
 			})
@@ -81,14 +81,45 @@ func (n *node) findOwnValidators(validators *chain.ValidatorSet) map[int]chain.P
 	return keys
 }
 
-// signMissingExtensions has data signed by each of the node's keys that has no extension for commit yet.
-func (n *node) signMissingExtensions(validators *chain.ValidatorSet, commit *chain.VoteGroup, data []byte) {
+// signMissingExtensions has own signed by each of its keys that is in validators, and has no extension for commit yet.
+func (n *node) signMissingExtensions(
+	validators *chain.ValidatorSet, commit *chain.VoteGroup, own execution.OwnExtension,
+) {
 	group, _ := n.network.GetExtensions(commit)
-	keys := n.findOwnValidators(validators)
-	for index := range group.Extensions {
-		delete(keys, index)
+	signers := group.ListSigners()
+	n.signer.SignExtension(slices.DeleteFunc(slices.Clone(own.Keys), func(key chain.PublicKey) bool {
+		index, isValidator := validators.IndexOf(key.Address())
+		return !isValidator || signers.Has(index)
+	}), commit.Message, own.Data)
+}
+
+// extensionSource gives the application's answers for the extensions of one block.
+type extensionSource interface {
+	ExtendVote(ctx context.Context, keys []chain.PublicKey) (execution.OwnExtension, error)
+	VerifyExtension(ctx context.Context, index int, data []byte) (bool, error)
+}
+
+// storedAnswers repeats the answers from before a FinalizeBlock that did not succeed. The application that executes the
+// block again may be a new version, which cannot read the state before its migration in that block.
+type storedAnswers struct{ *store.Extensions }
+
+func (s storedAnswers) ExtendVote(_ context.Context, keys []chain.PublicKey) (execution.OwnExtension, error) {
+	if !s.HasOwnData {
+		keys = nil
 	}
-	n.signer.SignExtension(slices.Collect(maps.Values(keys)), commit.Message, data)
+	return execution.OwnExtension{Data: s.OwnData, Keys: keys}, nil
+}
+
+// VerifyExtension treats an extension without a verdict like one that arrives after FinalizeBlock.
+func (s storedAnswers) VerifyExtension(_ context.Context, index int, _ []byte) (bool, error) {
+	return !s.Rejected.Has(index), nil
+}
+
+func selectExtensionSource(extender execution.VoteExtender, stored *store.Extensions) extensionSource {
+	if stored.Accepted.Height == extender.State.Height+1 {
+		return storedAnswers{stored}
+	}
+	return extender
 }
 
 // collectExtensions runs before the application executes a decided block, which ends its calls for that height. It
@@ -98,18 +129,23 @@ func (n *node) collectExtensions(ctx context.Context, extender execution.VoteExt
 	if len(n.listKeys()) == 0 {
 		return nil
 	}
+	validators, stored := extender.State.Validators, n.lastExtensions.Load()
+	source := selectExtensionSource(extender, stored)
+	if stored.Accepted.Height == commit.Height {
+		n.network.PublishExtensions(stored.Accepted)
+	}
 	record := &store.Extensions{
 		Accepted: chain.ExtensionGroup{Height: commit.Height, Round: commit.Round, Extensions: map[int]chain.Extension{}},
 	}
-	if validators := extender.State.Validators; len(n.findOwnValidators(validators)) > 0 {
-		data, err := extender.ExtendVote(ctx)
+	if keys := slices.Collect(maps.Values(n.findOwnValidators(validators))); len(keys) > 0 {
+		own, err := source.ExtendVote(ctx, keys)
 		if err != nil {
 			return err
 		}
-		record.OwnData, record.HasOwnData = data, true
-		n.signMissingExtensions(validators, commit, data)
+		record.OwnData, record.HasOwnData = own.Data, len(own.Keys) == len(keys)
+		n.signMissingExtensions(validators, commit, own)
 	}
-	if err := n.verifyExtensions(ctx, extender, commit, record); err != nil {
+	if err := n.verifyExtensions(ctx, source, validators, commit, record); err != nil {
 		return err
 	}
 	n.lastExtensions.Store(record)
@@ -118,10 +154,10 @@ func (n *node) collectExtensions(ctx context.Context, extender execution.VoteExt
 
 // verifyExtensions adds the application's verdicts to record, until it has accepted a quorum or the timeout expires.
 func (n *node) verifyExtensions(
-	ctx context.Context, extender execution.VoteExtender, commit *chain.VoteGroup, record *store.Extensions,
+	ctx context.Context, source extensionSource, validators *chain.ValidatorSet, commit *chain.VoteGroup,
+	record *store.Extensions,
 ) error {
-	validators, timeout := extender.State.Validators, time.After(executionWaitTimeout)
-	ownKeys := n.findOwnValidators(validators)
+	ownKeys, timeout := n.findOwnValidators(validators), time.After(executionWaitTimeout)
 	var isDecided bool // A catch-up does not wait.
 	n.runLocked(func() { isDecided = n.decidedHeight == commit.Height })
 	for {
@@ -129,10 +165,10 @@ func (n *node) verifyExtensions(
 		for index := range group.ListSigners().Without(record.Accepted.ListSigners()).Without(record.Rejected).All() {
 			extension := group.Extensions[index]
 			_, isOwnKey := ownKeys[index]
-			isAccepted := isOwnKey && bytes.Equal(extension.Data, record.OwnData)
+			isAccepted := isOwnKey && record.HasOwnData && bytes.Equal(extension.Data, record.OwnData)
 			if !isAccepted {
 				var err error
-				if isAccepted, err = extender.VerifyExtension(ctx, index, extension.Data); err != nil {
+				if isAccepted, err = source.VerifyExtension(ctx, index, extension.Data); err != nil {
 					return err
 				}
 			}
@@ -173,7 +209,8 @@ func (n *node) restoreExtensions() {
 	n.network.PublishExtensions(record.Accepted)
 	if record.HasOwnData {
 		n.startTask(func() error {
-			n.signMissingExtensions(state.LastValidators, commit, record.OwnData)
+			n.signMissingExtensions(state.LastValidators, commit,
+				execution.OwnExtension{Data: record.OwnData, Keys: n.listKeys()})
 			return nil
 		})
 	}
