@@ -11,7 +11,7 @@ two processes had the same identity and replica key.
 A process whose membership rests on a halt proof or a handover is *provisional*. Until a claim is in force it announces itself and the peers that it signs with, every 500 ms. Any running member
 that conflicts with an announcement vetoes it with the consensus key. The veto is logged. [The protocol](../../docs/design/signer-protocol.md#vetoes) has the table of conflicts.
 
-This is still no proof: the veto must arrive within two rounds.
+This is still no proof: the veto must arrive within two rounds. [Round windows](round-windows.md) would be one.
 
 ## Options
 
@@ -34,6 +34,7 @@ incarnation, which no earlier process can, and the peer only carries that proof.
 - Announcements at a fixed 500 ms raised the messages of an overloaded recovery from under 426 to 576 a minute, and failed `TestSendFewerRecoveryMessagesInOverloadAndStillRecover`. The interval now includes the overload delay, as rounds do.
 - A suspended target announced itself, was vetoed by its restored source, and then needed two statements. It cannot sign, so it no longer announces.
 - A vetoed replica showed each new nonce to its original, which vetoed it again twice a second. With logged vetoes that was a write each time.
+- With their flood restored from 200 to 500 messages, two tests of `internal/routing` showed that a node's own broadcasts could get it disconnected, and so stop its vetoes. It now drops the excess itself.
 - The stored veto was first reported before the log line of the start, where nobody looks. It now follows the first verified height.
 
 ## Costs

@@ -26,3 +26,17 @@ func TestVetoesBetweenClusters(t *testing.T) {
 		{"a cluster misses the earlier challenge", "NO_COUNTER_REQUEST", twoSignersAtHeight},
 	})
 }
+
+func TestRoundWindows(t *testing.T) {
+	const twoSignersInWindow = "signer[slot]"
+	runChecks(t, "window", []modelCheck{
+		{"a liar and restored attesters", "", holds},
+		{"the cloned key attests", "LIARS=0 CLONED=1", holds},
+		{"a window follows split grants", "PROBE_CLONE_SIGNS_AFTER_SPLIT", "has_split"},
+		{"a restored attester trusts its log", "RESTORED_ATTESTER_GRANTS_AGAIN", twoSignersInWindow},
+		{"a halt proof opens later heights", "LATER_HEIGHTS_OPEN", twoSignersInWindow},
+		{"the original runs 0.4.0", "ORIGINAL_NEEDS_NO_GRANT", twoSignersInWindow},
+		{"a liar and the cloned key have over a third", "CLONED=1", twoSignersInWindow},
+		{"a window ends only by its holder's votes", "SKIP_NEEDS_GRANT", stall},
+	})
+}
