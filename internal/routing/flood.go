@@ -26,6 +26,9 @@ const (
 	maxPeerBroadcastRate  = 60
 	maxPeerBroadcastBurst = 256
 	liveCostFactor        = 2
+	// A node drops its own broadcasts between that limit and its budget, since a disconnection would also stop its vetoes.
+	maxOwnBroadcastRate  = 20
+	maxOwnBroadcastBurst = 100
 )
 
 // floods holds the messages that travel over the feeds.
@@ -36,6 +39,7 @@ type floods struct {
 	retained []retainedFlood
 	// peerLimiters is indexed by mesh.Peer.Index.
 	peerLimiters []*rate.Limiter
+	ownLimiter   *rate.Limiter
 }
 
 // floodRecord remembers a flood. Nothing of a refused one is verified, so it can postpone a repair and no more.

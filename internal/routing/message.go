@@ -30,6 +30,8 @@ type Message struct {
 	Payload []byte
 	// IsVeto marks what a clone of the sender's signer must see. It is flooded under a budget of its own.
 	IsVeto bool
+	// IgnoresLimit lets a misbehaving node of a test network start broadcasts until its peers disconnect it.
+	IgnoresLimit bool
 	// Origins has all keys of the sending node. It is set on delivery, and must not be modified.
 	Origins []chain.Address
 }

@@ -78,7 +78,10 @@ func New(m *mesh.Mesh, feeds *feed.Feeds, directory *identity.Directory, deliver
 		verified:  newLRU[chain.Signature, struct{}](maxRememberedMessages),
 		forwarded: newLRU[forwardingKey, struct{}](maxRememberedMessages),
 		budgets:   budgets{newLRU[budgetKey, *rate.Limiter](maxBudgets), newLRU[chain.Address, []process](maxBudgets)},
-		floods:    floods{flooded: newLRU[messageID, floodRecord](maxRememberedMessages)},
+		floods: floods{
+			flooded:    newLRU[messageID, floodRecord](maxRememberedMessages),
+			ownLimiter: rate.NewLimiter(maxOwnBroadcastRate, maxOwnBroadcastBurst),
+		},
 	}
 	r.ReadDirectory()
 	feeds.Register(mesh.ProtocolRouting, topic{r})
@@ -123,7 +126,8 @@ func (r *Router) Send(message Message) error {
 			r.sendMessage(r.table.drawNextHop(to, first), kindDirected, to, maxDistance, signed)
 		}
 	}
-	if _, isFlooded := r.classifyFlood(signed); isFlooded {
+	if class, isFlooded := r.classifyFlood(signed); isFlooded &&
+		(class == classVeto || message.IgnoresLimit || r.ownLimiter.AllowN(r.mesh.GetClock(), computeCost(signed))) {
 		r.startFlood(signed)
 	}
 	return nil

@@ -79,6 +79,7 @@ func (c *cluster) addNode(validatorIndexes ...int) *testNode {
 
 func (c *cluster) sendMessage(from *testNode, topic Topic, to chain.Address, payload string) {
 	message := Message{Topic: topic, To: to, Payload: []byte(payload), IsVeto: strings.HasSuffix(payload, "veto")}
+	message.IgnoresLimit = strings.HasPrefix(payload, "abuse")
 	from.Call(func() {
 		if err := from.Send(message); err != nil {
 			c.Fatal(err)
@@ -269,7 +270,7 @@ func TestExhaustedBudgetsDelayNoVeto(t *testing.T) {
 		c.sendMessage(original, RecoveryTopic, c.getAddress(1), "flood")
 		c.sendMessage(clone, RecoveryTopic, c.getAddress(0), "false veto")
 	}
-	for range 200 {
+	for range 500 {
 		c.sendMessage(original, RecoveryTopic, chain.Address{}, "flood")
 	}
 	c.sendMessage(original, RecoveryTopic, c.getAddress(0), "veto")
@@ -287,7 +288,7 @@ func TestExhaustedBudgetsDelayNoVeto(t *testing.T) {
 
 func TestFloodUsesOnlyBudgetOfItsNode(t *testing.T) {
 	c := newLine(t, 2, []int{0}, []int{0}, nil, []int{1})
-	for range 200 {
+	for range 500 {
 		c.sendMessage(c.nodes[1], otherTopic, chain.Address{}, "flood")
 	}
 	c.sendMessage(c.nodes[0], otherTopic, chain.Address{}, "primary")
@@ -296,7 +297,7 @@ func TestFloodUsesOnlyBudgetOfItsNode(t *testing.T) {
 		t.Errorf("%d flooded messages have arrived, expected %d", count, limit)
 	}
 	for range maxPeerBroadcastBurst {
-		c.sendMessage(c.nodes[1], otherTopic, chain.Address{}, "flood")
+		c.sendMessage(c.nodes[1], otherTopic, chain.Address{}, "abuse")
 	}
 	if c.Network.Run(100 * time.Millisecond); len(c.Closures) != 2 {
 		t.Errorf("closures are %v, expected both peers of the flooder", c.Closures)
@@ -308,7 +309,7 @@ func TestDisconnectFlooderByBytesAndSoonerOnLiveChain(t *testing.T) {
 		c := newLine(t, 2, []int{0}, []int{1})
 		c.nodes[1].SetChainLive(isLive)
 		for range maxPeerBroadcastBurst / 2 * 3 / 4 {
-			c.sendMessage(c.nodes[0], otherTopic, chain.Address{}, string(make([]byte, bytesPerToken)))
+			c.sendMessage(c.nodes[0], otherTopic, chain.Address{}, "abuse"+string(make([]byte, bytesPerToken)))
 			c.Network.Run(time.Millisecond)
 		}
 		if c.Network.Run(100 * time.Millisecond); len(c.Closures) > 0 != isLive {
@@ -373,4 +374,16 @@ func TestDamagedMessagesCauseNoPanicOrDelivery(t *testing.T) {
 		}
 	})
 	c.expectDelivery(time.Second, "payload")
+}
+
+func TestVetoReachesNodeWithItsOriginsKey(t *testing.T) {
+	c := newLine(t, 2, []int{0}, []int{1})
+	origin, relay := c.nodes[0], c.nodes[1]
+	for payload, expected := range map[string]bool{"veto": true, "challenge": false} {
+		c.sendMessage(origin, RecoveryTopic, chain.Address{}, payload)
+		c.Network.Run(100 * time.Millisecond)
+		if actual := relay.retained[len(relay.retained)-1].mayBeNewTo(relay.mesh.GetPeers()[0]); actual != expected {
+			t.Errorf("a %s passes to its origin's node ID: %v, expected %v", payload, actual, expected)
+		}
+	}
 }

@@ -33,7 +33,7 @@ func (a *adversary) floodChallenges() {
 	for range tickInterval / challengeInterval {
 		if a.countIfActive(scenario.FloodChallenges) {
 			challenge := forgery.NewChallenge(a.executor.State(), a.PublicKey.Address(), a.newRandom())
-			a.network.SendMessage(routing.Message{Topic: routing.RecoveryTopic, Payload: challenge})
+			a.network.SendMessage(routing.Message{Topic: routing.RecoveryTopic, Payload: challenge, IgnoresLimit: true})
 		}
 	}
 }
