@@ -14,3 +14,6 @@
 miss deposits silently. A copy of the reproduction reads the same 2,000 results through `tx_search`.
 
 **Cost:** Large queries that do not fit are refused instead of queued: 45 of 200 simultaneous ones of 8 MB were answered.
+
+**What remains:** The 40 scanning clients still overload two threads. The subscriber and the index keep up, but about half of all requests, searches included,
+get the documented "no worker was free", which that reproduction counts as a failure.
