@@ -64,11 +64,18 @@ func newKeyListCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(command)
 	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) error {
+		storedKeys, homePath := cluster.GetRegistry().ListKeys(), command.Flag("home").Value.String()
 		err := cluster.Synchronize(command.Context())
 		if err != nil && cluster.HasOnlyInitialRegistry() {
 			return err
 		}
-		warnOfOutdatedRegistry(command, command.Flag("home").Value.String(), err)
+		warnOfOutdatedRegistry(command, homePath, err)
+		// A restored backup can hold the last copy of such a key.
+		for _, key := range storedKeys {
+			if cluster.GetRegistry().Keys[key.ID()].Removed {
+				fmt.Fprintf(command.ErrOrStderr(), "%s still has key %s, which the cluster has removed.\n", homePath, key.Name)
+			}
+		}
 		return printConsensusKeys(command, cluster.GetRegistry().ListKeys(), *asJSON)
 	})
 	return command

@@ -42,11 +42,11 @@ func TestBackupKeepsLastCopyOfRemovedKey(t *testing.T) {
 	d.Run(backup + "; " + backup + "; haltsafe key remove validator --yes --home $ADMIN")
 	d.requireFailure(backup, "last copy of the key with address "+d.publicKey.Address().String())
 	d.requireFailure("haltsafe signer backup --home $ADMIN --output passphrase", "refusing to replace")
-	require.Contains(
-		t,
-		d.Run("haltsafe signer restore admin.backup --home old; haltsafe key list --home old"),
-		"validator",
-	)
+	const listKeys = "haltsafe key list --home old"
+	d.Run("haltsafe signer restore admin.backup --home old")
+	require.Contains(t, d.Run(listKeys+" 2>&1"), "old still has key validator, which the cluster has removed")
+	d.stop("main/a", "main/b", "main/w")
+	require.Contains(t, d.Run(listKeys), "validator")
 }
 
 func TestRemovingKeyThatHasSignedNeedsBackup(t *testing.T) {

@@ -285,10 +285,12 @@ func (a *Admin) callCurrentMembers(call func(index int) (control.Response, error
 
 func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection keySelection) (control.Response, error) {
 	var response control.Response
+	var replicaErr error
 	err := a.exchangeUpdates(index, func(update home.Update) (received home.Update, err error) {
-		response, err = a.callReplica(ctx, index, control.Request{Update: &update, Status: true, StatusKeys: selection})
-		if err != nil {
-			return received, err
+		request := control.Request{Update: &update, Status: true, StatusKeys: selection}
+		// A replica that only holds this home's revocations in memory still sends its own registry.
+		if response, replicaErr = a.callReplica(ctx, index, request); replicaErr != nil && response.Update == nil {
+			return received, replicaErr
 		}
 		if response.Update == nil || response.Status == nil {
 			return received, errors.New("response lacks the registry or the status")
@@ -301,7 +303,7 @@ func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection key
 		}
 		return *response.Update, nil
 	})
-	return response, err
+	return response, cmp.Or(replicaErr, err)
 }
 
 // exchangeUpdates makes the admin home and the replica at index equal. The first exchange carries the

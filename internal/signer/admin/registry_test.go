@@ -105,3 +105,12 @@ func TestInvalidChainIDNeverEntersTheRegistry(t *testing.T) {
 	require.NoError(t, admin.home.ReloadRegistry())
 	require.NotContains(t, admin.GetRegistry().Keys, key.ID())
 }
+
+func TestReplicaThatMissesRemovalTakesNewKindOfKey(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	require.NoError(t, c.admin.editKeys(t.Context(), []registry.Key{c.key}, func(key *registry.Key) { key.Stock = false }))
+	for _, reply := range c.probeReplicas() {
+		require.False(t, reply.status.Keys[0].Key.Stock)
+	}
+}

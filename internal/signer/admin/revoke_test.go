@@ -102,6 +102,37 @@ func TestRevocationAppliesToMinority(t *testing.T) {
 	require.ErrorContains(t, c.checkAccess(credential, "a"), "is revoked")
 }
 
+func TestReplicaWithoutPeerStoresRevocationOnlyOfValidAdministrator(t *testing.T) {
+	t.Parallel()
+	for _, isSenderRevoked := range []bool{false, true} {
+		c := startTestCluster(t)
+		credential := c.issueCredential("node", "key")
+		require.NoError(t, c.admin.CreateAdministratorHome(t.Context(), "alice", c.join("alice")))
+		c.stopReplicas("b")
+		if isSenderRevoked {
+			c.waitUntil("the peers of replica b miss it", func() bool { return !c.admin.GetStatus(t.Context()).isRunning(1) })
+			require.NoError(t, c.admin.RevokeCredentials(t.Context(), []string{"alice"}, true))
+		}
+		c.cutLinks("b", "a", "w")
+		c.cutLinks(adminHost, "a", "w")
+		c.startReplica("b", c.join("b"))
+		c.waitUntil("replica b answers", func() bool { return c.checkAccess(credential, "b") == nil })
+		alice := c.openHome(c.join("alice"))
+		next := alice.newChange()
+		require.NoError(t, alice.planRevocation(alice.GetRegistry(), Status{}, next, []string{"node"}))
+		require.NoError(t, alice.mergeChange(next))
+		require.ErrorContains(t, alice.synchronize(t.Context(), noKeys)[1].err, "it hears no peer")
+		require.ErrorContains(t, c.checkAccess(credential, "b"), "is revoked")
+
+		c.restoreLinks()
+		c.waitUntil("the replicas agree", func() bool {
+			return (c.checkAccess(credential, "a") == nil) == isSenderRevoked &&
+				(c.checkAccess(credential, "b") == nil) == isSenderRevoked
+		})
+		require.Equal(t, !isSenderRevoked, c.readRegistry("b").RevokedNames["node"])
+	}
+}
+
 // issueUnregistered returns a credential as an earlier release issued it, with no notice to the replicas.
 func (c *testCluster) issueUnregistered(key registry.Key, chainID string) client.Credential {
 	certificates, err := c.admin.issueCertificates(c.admin.newChange(), pki.Subject{

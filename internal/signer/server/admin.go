@@ -84,7 +84,7 @@ func (s *server) handleRequest(
 ) error {
 	// A key holder stands in for a lost admin home. It has the keys already, so it gains nothing by that.
 	if s.home.GetRegistry().MayHoldKeys(sender) {
-		s.recordInvocation(sender, request.Invocation, request.Outcome)
+		s.recordInvocation(ctx, sender, request.Invocation, request.Outcome)
 	} else if request.Lock || request.Credential != "" || len(request.Commands) > 0 || request.InspectChain != "" {
 		return fmt.Errorf("%v may only read", sender)
 	}
@@ -104,7 +104,7 @@ func (s *server) handleRequest(
 		err = s.searchJournal(ctx, *request.Journal, response)
 	}
 	if err == nil && request.Audit != nil {
-		err = s.readAudit(*request.Audit, response)
+		err = s.readAudit(ctx, *request.Audit, response)
 	}
 	if err == nil && request.JournalExchange != nil {
 		err = s.serveExchange(sender, *request.JournalExchange, response)
@@ -133,8 +133,11 @@ func (s *server) applyRequest(
 ) error {
 	if request.Update != nil {
 		received := s.home.RestrictUpdate(*request.Update, sender)
-		if err := s.receiveUpdate(ctx, received); err != nil {
-			return err
+		isHeld := s.holdUpdate(sender, received)
+		if !isHeld {
+			if err := s.receiveUpdate(ctx, received); err != nil {
+				return err
+			}
 		}
 		update, err := s.home.NewUpdate(received.MissingKeys)
 		if err != nil {
@@ -143,7 +146,9 @@ func (s *server) applyRequest(
 		if sender.Role == pki.RoleObserver {
 			update = home.Update{Registry: update.Registry.RedactPasswords()}
 		}
-		response.Update = &update
+		if response.Update = &update; isHeld {
+			return errUpdateIsHeld
+		}
 	}
 	if request.Credential != "" {
 		if err := s.replaceCredential(request.Credential); err != nil {

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
@@ -52,15 +52,56 @@ func (s *server) closeJournal(ctx context.Context) {
 	}
 }
 
+// flushQueue lets any number of requests wait for the one goroutine that flushes.
+type flushQueue struct {
+	requested chan struct{}
+	// nextEnded is closed at the end of the next flush that begins.
+	nextEnded atomic.Pointer[chan struct{}]
+}
+
+func newFlushQueue() *flushQueue {
+	queue := &flushQueue{requested: make(chan struct{}, 1)}
+	queue.nextEnded.Store(new(make(chan struct{})))
+	return queue
+}
+
+func (q *flushQueue) runFlush(flush func()) {
+	defer close(*q.nextEnded.Swap(new(make(chan struct{}))))
+	flush()
+}
+
+// waitForFlush does not wait for a stalled flush, because no request depends on the journal.
+func (q *flushQueue) waitForFlush(ctx context.Context) (isComplete bool) {
+	ended := *q.nextEnded.Load()
+	select {
+	case q.requested <- struct{}{}:
+	default:
+	}
+	select {
+	case <-ended:
+		return true
+	case <-ctx.Done():
+	case <-time.After(control.StalledWriteThreshold):
+	}
+	return false
+}
+
 func (s *server) runJournalWriter(ctx context.Context) {
-	for platform.Sleep(ctx, journalFlushInterval) {
-		for id, key := range *s.keys.Load() {
-			if key.Stock {
-				s.recordStockMisses(id)
+	ticker := time.NewTicker(journalFlushInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.flushes.requested:
+		case <-ticker.C:
+			for id, key := range *s.keys.Load() {
+				if key.Stock {
+					s.recordStockMisses(id)
+				}
 			}
 		}
-		s.flushJournal()
-		s.retryRegistryWrite()
+		s.flushes.runFlush(s.flushJournal)
 	}
 }
 
@@ -81,21 +122,6 @@ func (s *server) reportJournalResult(err error) {
 	}
 }
 
-// flushJournalWithTimeout leaves a stalled flush running, because no request depends on the journal.
-func (s *server) flushJournalWithTimeout() (isComplete bool) {
-	flushed := make(chan struct{})
-	go func() {
-		defer close(flushed)
-		s.flushJournal()
-	}()
-	select {
-	case <-flushed:
-		return true
-	case <-time.After(control.StalledWriteThreshold):
-		return false
-	}
-}
-
 func (s *server) searchJournal(ctx context.Context, query journal.Query, response *control.Response) error {
 	cluster := s.configured.Cluster
 	index, err := cluster.FindMember(cmp.Or(query.Replica, cluster.Members[s.index].Name))
@@ -103,7 +129,7 @@ func (s *server) searchJournal(ctx context.Context, query journal.Query, respons
 		return err
 	}
 	var stalledGaps []journal.Gap
-	if index == s.index && !s.flushJournalWithTimeout() {
+	if index == s.index && !s.flushes.waitForFlush(ctx) {
 		gap := journal.Gap{Since: s.journal.GetFlushedTime(), Cause: journal.GapWriteFailure}
 		if _, isRelevant := gap.Intersect(query.Since, query.Until); isRelevant {
 			stalledGaps = append(stalledGaps, gap)
@@ -125,12 +151,12 @@ func (s *server) searchJournal(ctx context.Context, query journal.Query, respons
 }
 
 // readAudit flushes before it lists this replica's own segments, so that an export has all that preceded it.
-func (s *server) readAudit(read journal.Read, response *control.Response) error {
+func (s *server) readAudit(ctx context.Context, read journal.Read, response *control.Response) error {
 	index, err := s.configured.Cluster.FindMember(read.Replica)
 	if err != nil {
 		return err
 	}
-	isStalled := index == s.index && read.Name == "" && !s.flushJournalWithTimeout()
+	isStalled := index == s.index && read.Name == "" && !s.flushes.waitForFlush(ctx)
 	result, err := s.audit.ReadSegments(read)
 	if isStalled {
 		result.Gaps = append(result.Gaps, journal.Gap{Since: s.audit.GetFlushedTime(), Cause: journal.GapWriteFailure})
@@ -145,7 +171,9 @@ func redactPasswords(text string) string {
 
 // recordInvocation makes a command durable in the journal before its first request takes effect. outcome is nil in
 // all requests but the last.
-func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocation, outcome *control.Outcome) {
+func (s *server) recordInvocation(
+	ctx context.Context, sender pki.Subject, invocation control.Invocation, outcome *control.Outcome,
+) {
 	const maxConcurrentInvocationCount = 16
 	s.mutex.Lock()
 	isNew := invocation.CommandLine != "" && !slices.Contains(s.invocations, invocation)
@@ -167,5 +195,5 @@ func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocat
 	event.Detail = fmt.Sprintf("%v %s: %s", sender, cmp.Or(event.Outcome, "started"), text)
 	s.addJournalEntry(0, event)
 	s.audit.AddEntry(journal.Entry{Time: s.Now(), Event: event})
-	s.flushJournalWithTimeout()
+	s.flushes.waitForFlush(ctx)
 }

@@ -104,7 +104,7 @@ func (s *server) admitConnection(connection *transport.Connection) error {
 	if count >= limit {
 		return fmt.Errorf("replica has %d connections, limit for role %s is %d", count, connection.Remote.Role, limit)
 	}
-	if err := s.home.CheckCertificate(connection.Remote); err != nil {
+	if err := s.checkCertificate(connection.Remote); err != nil {
 		return err
 	}
 	s.connections[connection] = struct{}{}

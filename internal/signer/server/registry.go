@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
@@ -38,6 +38,8 @@ func (s *server) applyRegistry() error {
 	var added []loadedKey
 	for _, entry := range contents.ListKeys() {
 		known, found := previous[entry.ID()]
+		// A replica that has missed a removal can get the key back with another kind.
+		found = found && known.Stock == entry.Stock
 		key := loadedKey{entry, known.sign, known.signClaim}
 		if key.sign == nil && s.home.HoldsKeys() {
 			if privateKey, err := s.home.GetPrivateKey(entry.PublicKey); err == nil {
@@ -62,7 +64,7 @@ func (s *server) applyRegistry() error {
 		}
 		s.replica.SetOperatorID(contents.Cluster.GetOperatorID())
 		for id := range previous {
-			if _, found := keys[id]; !found {
+			if key, found := keys[id]; !found || key.Stock != previous[id].Stock {
 				s.replica.RemoveKey(id)
 				s.activity.recordRemoval(previous[id].Key)
 			}
@@ -83,12 +85,15 @@ func (s *server) applyRegistry() error {
 
 func (s *server) closeInvalidConnections() {
 	s.mutex.Lock()
-	connections := slices.Collect(maps.Keys(s.connections))
-	s.mutex.Unlock()
-	for _, connection := range connections {
-		if err := s.home.CheckCertificate(connection.Remote); err != nil {
-			connection.Refuse(err)
+	reasons := map[*transport.Connection]error{}
+	for connection := range s.connections {
+		if err := s.checkCertificate(connection.Remote); err != nil {
+			reasons[connection] = err
 		}
+	}
+	s.mutex.Unlock()
+	for connection, reason := range reasons {
+		connection.Refuse(reason)
 	}
 }
 
@@ -106,13 +111,17 @@ func (s *server) receiveUpdate(ctx context.Context, update home.Update) error {
 	return errors.Join(waitForDisk(ctx, results, s.registryWrite.getPendingWrite))
 }
 
-// retryRegistryWrite ends the report of a failed write once the disk works, even if no further update arrives.
-func (s *server) retryRegistryWrite() {
-	if s.registryResult.getError() != "" {
-		s.registryMutex.Lock()
-		defer s.registryMutex.Unlock()
-		defer s.registryWrite.start(0)()
-		s.registryResult.store(s.home.RewriteRegistry())
+// retryRegistryWrites ends the report of a failed write once the disk works, even if no further update arrives.
+func (s *server) retryRegistryWrites(ctx context.Context) {
+	const retryInterval = 5 * time.Second
+	for platform.Sleep(ctx, retryInterval) {
+		if s.registryResult.getError() != "" {
+			s.registryMutex.Lock()
+			stopTimer := s.registryWrite.start(0)
+			s.registryResult.store(s.home.RewriteRegistry())
+			stopTimer()
+			s.registryMutex.Unlock()
+		}
 	}
 }
 
@@ -232,6 +241,7 @@ func (s *server) handlePeerUpdate(ctx context.Context, connection *transport.Con
 		connection.Send(transport.KindRegistry, protocol.EncodeJSON(home.Update{NeedsRegistry: true}))
 		return nil
 	}
+	defer s.releaseHeldUpdates(ctx)
 	defer s.recordPeerRegistry(connection, update.Registry)
 	update = s.home.RestrictUpdate(update, connection.Remote)
 	if err := s.receiveUpdate(ctx, update); err != nil || len(update.MissingKeys) == 0 {
