@@ -61,6 +61,9 @@ func setKeyMoveAction(
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
+		// A recovery must not store the removal of its keys, so a read-only view shows whether a majority answers.
+		synchronized := make(chan error, 1)
+		go func() { synchronized <- source.CheckMajority(ctx) }()
 		options := *flags
 		options.Keys = names
 		options.ReportProgress = func(waiting map[string]string) {
@@ -85,6 +88,7 @@ func setKeyMoveAction(
 			outcome, err = "signs for", move(ctx, source, target, options)
 		}
 		if err == nil {
+			warnOfOutdatedRegistry(command, sourceHome, <-synchronized)
 			printMissingStaff(command, source, target)
 			keyCount := source.CountMovedKeys(options) - unusedCount
 			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name,

@@ -39,8 +39,12 @@ func TestObserverReadsNoRPCPassword(t *testing.T) {
 	require.NoError(t, c.admin.Attach(t.Context(), AttachmentSpec{
 		Key: "key", Replica: "a", Address: "tcp://" + c.allocateAddress(""),
 		RPCAddress:          "user:" + password + "@" + c.allocateAddress(""),
-		ReferenceRPCAddress: "https://user:" + password + "@" + c.allocateAddress(""),
+		ReferenceRPCAddress: "https://" + password + "@" + c.allocateAddress("") + "/" + password + "?key=" + password,
 	}))
+	c.waitUntil("the status names an RPC", func() bool {
+		replica := c.admin.GetStatus(t.Context()).Replicas[0]
+		return replica.Reachable && len(replica.Attachments) > 0 && replica.Attachments[0].Problem != ""
+	})
 	observer := c.createObserver("on-call")
 	for index := range testReplicaNames {
 		request := control.Request{Update: &home.Update{Registry: observer.GetRegistry()}, Status: true}

@@ -90,3 +90,6 @@ func (a *Admin) Synchronize(ctx context.Context) error {
 func (a *Admin) HasOnlyInitialRegistry() bool {
 	return a.home.GetCredential().Subject.Role == pki.RoleObserver && a.view.Load() == nil
 }
+
+// CheckMajority fails unless Synchronize could succeed, and stores nothing.
+func (a *Admin) CheckMajority(ctx context.Context) error { return a.newReader().Synchronize(ctx) }

@@ -48,6 +48,10 @@ func (s Secret) Recipient() age.Recipient { return s.recipient }
 // unset, prompts on the terminal: twice if confirm is set.
 func ReadSecret(confirm bool) (Secret, error) {
 	if path := os.Getenv(PassphraseFileVariable); path != "" {
+		// The value may be the passphrase itself, and a command's error enters the audit record.
+		if _, err := os.Stat(path); err != nil {
+			return Secret{}, fmt.Errorf("read the passphrase file that %s names: %w", PassphraseFileVariable, errors.Unwrap(err))
+		}
 		return ReadSecretFile(path)
 	}
 	passphrase, err := promptPassphrase("Key passphrase: ")

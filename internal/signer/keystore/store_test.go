@@ -181,3 +181,10 @@ func BenchmarkLoad600Keys(b *testing.B) {
 		}
 	}
 }
+
+func TestMissingPassphraseFileIsNotNamed(t *testing.T) {
+	t.Setenv(PassphraseFileVariable, "the passphrase itself")
+	_, err := ReadSecret(false)
+	require.ErrorContains(t, err, "no such file")
+	require.NotContains(t, err.Error(), "itself")
+}

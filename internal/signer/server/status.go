@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -41,6 +42,7 @@ func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 	}
 	for index, attachment := range status.Attachments {
 		status.Attachments[index].RPCAddress = registry.RedactURL(attachment.RPCAddress)
+		status.Attachments[index].Problem = chainwatch.RedactURLs(attachment.Problem)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -137,7 +137,7 @@ func (w *Watcher) checkSources(ctx context.Context, root TrustRoot) (names []str
 			if err == nil {
 				err = root.checkChain(ctx, asked.rpc, status)
 			}
-			names[index], errs[index] = asked.name, err
+			names[index], errs[index] = RedactURLs(asked.name), err
 		})
 	}
 	calls.Wait()

@@ -147,7 +147,7 @@ func (w *Watcher) GetProblem(address string) string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if polled := w.findEndpoint(address); polled != nil && polled.result.err != nil {
-		return fmt.Sprintf("RPC %s: %.300v", polled.name, polled.result.err)
+		return RedactURLs(fmt.Sprintf("RPC %s: %.300v", polled.name, polled.result.err))
 	}
 	return ""
 }
@@ -226,7 +226,8 @@ func (w *Watcher) recordPoll(polled *endpoint, verified *tip, result pollResult)
 		return
 	}
 	if result.err != nil && polled.result.err == nil {
-		w.config.Logger.Warn("cannot follow the chain", "chain", w.config.ChainID, "rpc", polled.name, "error", result.err)
+		w.config.Logger.Warn("cannot follow the chain", "chain", w.config.ChainID, "rpc", RedactURLs(polled.name),
+			"error", RedactURLs(result.err.Error()))
 	}
 	polled.result = result
 	if verified.getHeight() > w.trusted.getHeight() {
