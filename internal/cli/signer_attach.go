@@ -15,7 +15,7 @@ func newSignerAttachCommand() *cobra.Command {
 		Short: "Serve a key to an unmodified CometBFT node",
 		Long: "Makes one replica dial the node's priv_validator_laddr. Attach each node through the replica at its site.\n" +
 			"Give --rpc: the key's lease comes from the chain's commits. A cluster that restarts while the chain is halted\n" +
-			"needs `haltsafe signer resume`, unless it has --reference-rpc, intact logs, and heights left in its last lease.",
+			"needs `haltsafe signer resume`.",
 		Example: "  haltsafe signer attach --home cluster/admin --key hub --replica a \\\n" +
 			"    --privval tcp://10.0.1.6:26659 --rpc http://10.0.1.6:26657",
 		Args: cobra.NoArgs,

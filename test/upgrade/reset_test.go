@@ -61,3 +61,18 @@ func TestEarlierReleasesRefuseUpgradedHome(t *testing.T) {
 		require.Equal(t, expectedHash, user.Run(hashLog))
 	}
 }
+
+// The command line of 0.4.0 would discard the block of the trust root, and lower the claim floors.
+func TestPreviousCommandLineOnlyReadsUpgradedMajority(t *testing.T) {
+	n := newStockNetwork(t, fourthRelease)
+	initializeCluster(n.Shell, "main", n.GetHost(0))
+	n.startCluster("main")
+	n.generateKey()
+	n.killReplicas("main", "b", "w")
+	installUpgrade(t, n.Shell)
+	n.startReplicas("main", "b", "w")
+	installRelease(t, n.Shell, fourthRelease)
+	n.waitForReplicas("main", 3)
+	_, err := n.Try("haltsafe signer resume --home main/admin --chain-id stock-1 --trust-rpc")
+	require.ErrorContains(t, err, "may only read from a replica of 0.5.0")
+}

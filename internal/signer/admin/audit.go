@@ -167,9 +167,6 @@ func (e auditExport) listCopies(ctx context.Context, authorIndex int, reached re
 		cancel()
 		if err == nil && response.Audit != nil {
 			listings = append(listings, auditListing{index, *response.Audit})
-		} else if err == nil && index == authorIndex {
-			empty := journal.ReadResult{Gaps: []journal.Gap{{Cause: journal.GapOldRelease}}}
-			listings = append(listings, auditListing{index, empty})
 		}
 	}
 	return listings

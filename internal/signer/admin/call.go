@@ -183,7 +183,7 @@ func (a *Admin) exchangeFrames(
 	}
 	request.Invocation = cmp.Or(request.Invocation, a.options.Invocation)
 	whole := request.Update
-	if base != nil && connection.IsCompact() {
+	if base != nil {
 		request.Update = new(whole.NewDelta(base))
 	}
 	if request.Update != nil {

@@ -64,7 +64,7 @@ func diagnoseProblems(status Status) []Problem {
 		if slices.ContainsFunc(status.Keys, func(key KeyReport) bool { return key.ChainID == chainID && !key.Stock }) {
 			problems = append(problems, Problem{
 				Severity: SeverityCritical, Remedy: registry.UnconfirmedPinRemedy,
-				Summary: fmt.Sprintf("an earlier release may have changed the genesis of chain %s, so replicas of 0.4.0 "+
+				Summary: fmt.Sprintf("an earlier release may have changed the genesis of chain %s, so replicas of 0.5.0 "+
 					"sign nothing for it until its pin is confirmed", chainID),
 			})
 		}

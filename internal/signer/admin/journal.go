@@ -50,7 +50,6 @@ var gapDescriptions = map[journal.GapCause]string{
 	journal.GapDamage:       "a journal file is damaged",
 	journal.GapOverflow:     "a key exceeded the limit of entries between two writes",
 	journal.GapUnreachable:  "it does not answer, and no replica that answers has a copy",
-	journal.GapOldRelease:   "it runs a release before 0.4.0, which neither copies its journal nor reports gaps",
 }
 
 // SearchJournal returns the last query.Limit entries that match on any replica, oldest first.
@@ -105,8 +104,6 @@ func (a *Admin) searchJournalCopies(
 	ctx context.Context, query journal.Query, members []registry.Member, authorIndex int,
 ) ([]control.Response, []error) {
 	query.Replica = members[authorIndex].Name
-	// The additional entry shows whether a release before 0.4.0 has more.
-	query.Limit = min(query.Limit+1, journal.MaxQueryLimit)
 	responses, errs := make([]control.Response, len(members)), make([]error, len(members))
 	var calls sync.WaitGroup
 	for index := range members {
@@ -124,14 +121,9 @@ func mergeJournalCopies(author string, responses []control.Response, authorErr e
 	gaps := []journal.Gap{{Cause: journal.GapUnreachable}}
 	if authorErr != nil {
 		report.Errors = []string{fmt.Sprintf("replica %s: %v", author, authorErr)}
-	} else if responses[0].JournalCoverage == nil {
-		responses[0].JournalCoverage = &journal.Coverage{
-			HasMore: len(responses[0].Journal) == journal.MaxQueryLimit, Gaps: []journal.Gap{{Cause: journal.GapOldRelease}},
-		}
 	}
 	isListed := map[journal.Entry]bool{}
 	for _, response := range responses {
-		// A release before 0.4.0 has no copies, and answers with its own entries.
 		if response.JournalCoverage == nil {
 			continue
 		}

@@ -83,13 +83,9 @@ func TestJournalReportsMatchesBeyondLimit(t *testing.T) {
 	require.Contains(t, text, "More entries match than the last 2 below.")
 }
 
-func TestEntriesOfOldReleaseKeepTheirReplica(t *testing.T) {
+func TestStoredEntryOfOldReleaseShowsStartOfCommand(t *testing.T) {
 	entry := journal.Entry{Event: journal.Event{Kind: journal.KindCommand, Detail: "admin ran: key remove"}}
-	oldResponse := control.Response{Journal: []journal.Entry{entry}}
-	report := mergeJournalCopies("new", []control.Response{{JournalCoverage: &journal.Coverage{}}, oldResponse}, nil)
-	require.Zero(t, report)
-
-	report = mergeJournalCopies("old", []control.Response{oldResponse}, nil)
+	response := control.Response{Journal: []journal.Entry{entry}, JournalCoverage: &journal.Coverage{}}
+	report := mergeJournalCopies("a", []control.Response{response}, nil)
 	require.Equal(t, "admin started: key remove", report.Entries[0].Detail)
-	require.Equal(t, []JournalGap{{"old", journal.Gap{Cause: journal.GapOldRelease}}}, report.Gaps)
 }

@@ -114,7 +114,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	}
 	for position, received := range statuses {
 		status, member := *received, cluster.Members[received.Replica.Index]
-		// A replica knows only its own mark, and one of release 0.3.0 does not check it.
+		// A replica knows only its own mark.
 		status.ReplaceStaleCustodyFence(report.HighWaterMark.Height)
 		if position == 0 || status.State < report.State {
 			report.State = status.State

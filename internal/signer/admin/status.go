@@ -248,7 +248,7 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		keyStatuses := statuses[id]
 		report := newKeyReport(key, cluster, keyStatuses)
 		report.applyActivity(all, isWatched[id])
-		// Replicas of 0.3.0 sign with an unconfirmed pin.
+		// Replicas of 0.4.0 sign with an unconfirmed pin.
 		if minHeight := minHeights[id]; minHeight < registry.UnboundedHeight || !all.hasReleasedMajority() {
 			report.applyMinimumHeight(max(minHeight, contents.Marks[id].HighWaterMark.Height), keyStatuses)
 		}
@@ -271,7 +271,7 @@ func newStatus(contents *registry.Registry, all replies) Status {
 	return status
 }
 
-// hasReleasedMajority reports whether a majority has answered with a release before 0.4.0.
+// hasReleasedMajority reports whether a majority has answered with release 0.4.0.
 func (r replies) hasReleasedMajority() bool {
 	releasedCount := 0
 	for _, reply := range r {

@@ -19,7 +19,6 @@ const (
 	GapDamage       GapCause = "damage"
 	GapOverflow     GapCause = "overflow"
 	GapUnreachable  GapCause = "unreachable"
-	GapOldRelease   GapCause = "old_release"
 )
 
 // Gap is an interval from which entries of one replica may be missing. A zero time leaves that end unbounded.

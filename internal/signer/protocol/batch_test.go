@@ -106,12 +106,9 @@ func TestFramesHoldRepeatedPendingClaimsOnce(t *testing.T) {
 	require.Equal(t, frames, decoded)
 
 	require.Less(t, len(peerFrame.Encode()), 10*listSize)
-	require.NotContains(t, string(peerFrame.EncodeUnshared()), "pending_indexes")
-	for _, encoded := range [][]byte{peerFrame.Encode(), peerFrame.EncodeUnshared()} {
-		decoded, err := DecodePeerFrame(encoded)
-		require.NoError(t, err)
-		require.Equal(t, peerFrame.Control, decoded.Control)
-	}
+	decodedFrame, err := DecodePeerFrame(peerFrame.Encode())
+	require.NoError(t, err)
+	require.Equal(t, peerFrame.Control, decodedFrame.Control)
 }
 
 func TestBatchesSplitAtTheirLimits(t *testing.T) {

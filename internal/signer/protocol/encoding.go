@@ -179,16 +179,8 @@ func decodeReplicaFrame(encoded []byte, decoder decoder) (*ReplicaFrame, error) 
 
 // Encode returns the frame's wire form.
 func (f *PeerFrame) Encode() []byte {
-	return f.encodeWith(encodeControl(sharePendingClaims(f.Control)))
-}
-
-// EncodeUnshared returns the form that release 0.3.0 reads. That would not notice shared pending claims, and attest
-// without them.
-func (f *PeerFrame) EncodeUnshared() []byte { return f.encodeWith(encodeControl(f.Control)) }
-
-func (f *PeerFrame) encodeWith(control []byte) []byte {
 	wire := &signerpb.PeerFrame{
-		Version: FrameVersion, Process: f.Process, Control: control,
+		Version: FrameVersion, Process: f.Process, Control: encodeControl(sharePendingClaims(f.Control)),
 		Number: f.Number, EchoProcess: f.Echo.Process, EchoNumber: f.Echo.Number, SilentProcess: f.SilentProcess,
 		Keys: make([]uint64, len(f.Votes)), BodyIndexes: make([]uint32, len(f.Votes)),
 	}

@@ -16,9 +16,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
-// errReleasedCommandLine answers every request of a command that may change something. That command line could resume
-// a stock key on lost logs through a replica of its own release, or pin a reset. It begins only with a majority.
-var errReleasedCommandLine = errors.New("the command line of 0.3.0 may only read from a replica of 0.4.0: upgrade it")
+// errReleasedCommandLine answers every request of a command that may change something. That command line moves a key
+// without its former pins, and discards the block that a stock chain must have. It begins only with a majority.
+var errReleasedCommandLine = errors.New("the command line of 0.4.0 may only read from a replica of 0.5.0: upgrade it")
 
 // serveAdmin answers the one request of a connection. The work has its own goroutine, so that
 // heartbeats continue while it waits for the disk.
@@ -40,7 +40,7 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 		if err := json.Unmarshal(frames[0].Payload, &request); err != nil {
 			return fmt.Errorf("decode request: %w", err)
 		}
-		if request.Invocation.ID != "" && !connection.IsCompact() {
+		if request.Invocation.ID != "" && connection.IsPreviousRelease() {
 			connection.Refuse(errReleasedCommandLine)
 			return nil
 		}
@@ -73,7 +73,7 @@ func (s *server) answerRequest(
 	if response.Update != nil {
 		response.Update = new(response.Update.OmitSignedRegistry())
 	}
-	if status := response.Status; status != nil && connection.IsCompact() {
+	if status := response.Status; status != nil {
 		response.KeyStatuses, status.Keys = protocol.NewStatusList(status.Keys), nil
 	}
 	return response

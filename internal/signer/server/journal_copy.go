@@ -153,7 +153,7 @@ func (c *journalCopier) sendExchange(ctx context.Context, request journal.Exchan
 	case response.Error != "":
 		return journal.Exchange{}, errors.New(response.Error)
 	case response.JournalExchange == nil:
-		return journal.Exchange{}, errors.New("the peer runs a release before 0.4.0")
+		return journal.Exchange{}, errors.New("the response has no journal exchange")
 	}
 	return *response.JournalExchange, nil
 }

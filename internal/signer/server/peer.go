@@ -50,11 +50,7 @@ func (s *server) sendToPeer(index int, frame *protocol.PeerFrame) {
 	if len(links) == 0 {
 		return
 	}
-	encode := frame.Encode
-	if slices.ContainsFunc(links, func(link peerLink) bool { return !link.connection.IsCompact() }) {
-		encode = frame.EncodeUnshared
-	}
-	encoded := encode()
+	encoded := frame.Encode()
 	for position, link := range links {
 		if !slices.ContainsFunc(links[position+1:], func(newer peerLink) bool { return newer.process == link.process }) {
 			link.connection.Send(transport.KindMessage, encoded)

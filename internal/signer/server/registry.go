@@ -162,13 +162,12 @@ func (s *server) sendRegistryToPeers(previous *registry.Registry) {
 		s.mutex.Lock()
 		links := slices.Clone(s.peers[index])
 		s.mutex.Unlock()
-		byVersion := map[int][]byte{}
+		var encoded []byte
 		for _, link := range links {
-			version := link.connection.Version
-			if byVersion[version] == nil {
-				byVersion[version] = s.encodeRegistry(link.connection, previous)
+			if encoded == nil {
+				encoded = s.encodeRegistry(link.connection, previous)
 			}
-			link.connection.Send(transport.KindRegistry, byVersion[version])
+			link.connection.Send(transport.KindRegistry, encoded)
 		}
 	}
 }
@@ -183,7 +182,7 @@ func (s *server) encodeRegistry(peer *transport.Connection, base *registry.Regis
 	if !update.Registry.MayHoldKeys(peer.Remote) {
 		update = s.home.SignUpdate(update)
 	}
-	if base != nil && peer.IsCompact() {
+	if base != nil {
 		update = update.NewDelta(base)
 	}
 	return protocol.EncodeJSON(update.OmitSignedRegistry())

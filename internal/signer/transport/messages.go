@@ -7,12 +7,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// compactVersion is the first version of both services with batches, status templates and deltas of the registry.
-const compactVersion = 4
-
-// IsCompact reports whether the remote end reads batches, status templates and deltas of the registry.
-func (c *Connection) IsCompact() bool { return c.Version >= compactVersion }
-
 // SendMessages queues frames between a node and a replica: several as one batch.
 func SendMessages[F protocol.Frame](connection *Connection, frames ...F) {
 	if len(frames) > 1 {
