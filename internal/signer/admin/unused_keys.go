@@ -78,6 +78,9 @@ func explainUnusedKey(key registry.Key, statuses []*protocol.KeyStatus, liveKeys
 	if len(statuses) == 0 || slices.ContainsFunc(statuses, hasConnectedNode) {
 		return ""
 	}
+	if key.Stock {
+		return "it has no node"
+	}
 	latest := slices.MaxFunc(statuses, func(first, second *protocol.KeyStatus) int {
 		return cmp.Compare(first.ProvenHeight, second.ProvenHeight)
 	})
