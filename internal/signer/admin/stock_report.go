@@ -24,7 +24,7 @@ func (r *KeyReport) applyStockNodes(replicas []ReplicaReport, statuses []*protoc
 		return view.IsKnown && (!view.IsStale || view.AreNodesBehind)
 	})
 	for _, status := range statuses {
-		// A replica of release 0.3.0 ignores that its peer's view is stale.
+		// The other replicas may not have heard yet that this view is stale.
 		if status.Lease.View.IsStale {
 			r.lacksChainView = r.lacksChainView || isStaleEverywhere(statuses, status.Lease.View)
 			r.withdrawResume(status.Lease.View)

@@ -9,8 +9,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 )
 
-var errUpdateIsHeld = errors.New("it hears no peer, so it enforces the revocation, and stores it once a peer shows that " +
-	"this administrator is not revoked")
+var errUpdateIsHeld = errors.New("it hears no peer, so it enforces the revocation, and stores it once a peer shows " +
+	"that this administrator is not revoked")
 
 // heldUpdate is an administrator's update with revocations, which are permanent and pass from peer to peer. A replica
 // that hears no peer may have missed the revocation of that administrator, so it keeps the update in memory only.
