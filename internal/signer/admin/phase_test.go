@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -206,6 +207,18 @@ func TestKeyWithPowerAndNoNodeIsNotSigning(t *testing.T) {
 		require.Equal(t, power == 0, status.Ready)
 		answer := formatStopCheck(t, StopSpec{Replicas: []string{"w"}}, contents, all)
 		require.Regexp(t, []string{"^Yes", "^No"}[power], answer)
+	}
+}
+
+func TestSlowStockChainIsNotHaltedBetweenBlocks(t *testing.T) {
+	for age, expected := range map[time.Duration]Phase{12 * time.Second: PhaseSigning, 31 * time.Second: PhaseHalted} {
+		contents, all := newStockCluster(t)
+		for _, reply := range all {
+			key := reply.status.Keys[0]
+			key.Nodes = []protocol.NodeProgress{{Height: 33, Timeliness: &protocol.Timeliness{BlockIntervalMs: 15_000}}}
+			reply.status.Uptime, key.Halted = age, true
+		}
+		require.Equal(t, expected, newStatus(contents, all).Keys[0].Phase)
 	}
 }
 

@@ -30,6 +30,10 @@ func (r *KeyReport) applyStockNodes(replicas []ReplicaReport, statuses []*protoc
 			r.withdrawResume(status.Lease.View)
 		}
 	}
+	// The replicas report a halt after 10 s without a block, which is no longer than the interval of some chains.
+	if r.blockInterval > slowBlockInterval && r.HighWaterMark.Round == 0 && r.signatureAge < 2*r.blockInterval {
+		r.Halted = false
+	}
 	r.isInElection = !r.Halted && slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
 		view := status.Lease.View
 		return status.Fence != nil && status.Fence.Command == view.FormatResumeCommand(r.ChainID) && !view.IsBlocked

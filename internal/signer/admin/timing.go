@@ -13,6 +13,8 @@ import (
 const (
 	// defaultBlockInterval stands in for one that no key holder has measured.
 	defaultBlockInterval = time.Second
+	// slowBlockInterval is the one above which a stock chain can look halted between two blocks.
+	slowBlockInterval = 5 * time.Second
 	// A block needs a prevote and a precommit, so one signature may take a third of its interval.
 	signaturesPerInterval = 3
 )
