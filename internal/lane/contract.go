@@ -5,7 +5,6 @@
 package lane
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
@@ -17,9 +16,6 @@ type Entry struct {
 	stream.Entry
 	ID      stream.ID
 	Encoded []byte
-	// IsReplicated is not nil in DeliverEntries. It is set, then or later, once a node in another site, where there is
-	// one, is known to hold the batch.
-	IsReplicated *atomic.Bool
 }
 
 // Price orders transactions as the application's fee rules do. It is zero if the application has none.
@@ -43,8 +39,8 @@ type Pool interface {
 	// DeliverEntries gets the entries of each batch, those of the node's own lane too. An entry can arrive in several
 	// batches, and before its predecessor: the pool's stream.Receiver orders them. The slice is valid during the call.
 	DeliverEntries(source batch.Reference, entries []Entry)
-	// AcceptTransactions reports that all submissions up to last are at a node in another site, where there is one. Their
-	// clients may be answered once the origin's disk holds them too.
+	// AcceptTransactions reports that all submissions up to last have reached a node in another site, where there is one,
+	// or wait for the end of a halt. Their clients may be answered once the origin's disk and a backup hold them.
 	AcceptTransactions(last stream.Sequence)
 }
 

@@ -34,12 +34,12 @@ type record struct {
 type testNode struct {
 	*meshtest.Node
 	*Lanes
+	testHolder
 	chain    *testChain
 	receiver *stream.Receiver[Entry]
 	// released holds the transactions in the order of release, with repetitions.
 	released, unaccepted  []*record
 	deliveredBytes        int
-	lastEntry             Entry
 	isBehind, isCensoring bool
 	// interceptSubmission replaces the handling of each submission, as a faulty last hop can.
 	interceptSubmission func(owner *testNode, lane batch.LaneID, route batch.Route, payload []byte)
@@ -67,6 +67,7 @@ type chainOptions struct {
 	capacityBytes int
 	// The last sharedKeyCount nodes belong to one validator.
 	sharedKeyCount int
+	hasBackups     bool
 }
 
 func listEqualPowers(nodeCount int) []int64 { return slices.Repeat([]int64{10}, nodeCount) }
@@ -194,6 +195,10 @@ func (n *testNode) buildProtocols(node *mesh.Mesh) {
 	n.released, n.unaccepted = nil, nil
 	n.receiver = stream.NewReceiver[Entry](stream.Limits{MaxWaitingBytes: 64 << 20, MaxReleasedCount: 1 << 20})
 	n.Lanes = New(node, n, func(batch.Listener) batch.Transport { return tree.New(node, n) })
+	if n.chain.options.hasBackups {
+		n.confirmedKey, n.backups = 0, n.NewBackups(&n.testHolder)
+		n.testHolder.node = n
+	}
 	n.HandleCommit(n.chain.commit)
 }
 
@@ -240,7 +245,7 @@ func (n *testNode) CheckEntries(entries []Entry, finish func([]Verdict)) {
 }
 
 func (n *testNode) DeliverEntries(_ batch.Reference, entries []Entry) {
-	n.deliveredBytes, n.lastEntry = n.deliveredBytes+sumBytes(entries), entries[0]
+	n.deliveredBytes += sumBytes(entries)
 	for _, entry := range entries {
 		link := stream.Link{ID: entry.ID, Previous: entry.Previous}
 		for _, released := range n.receiver.Add(nil, link, entry, len(entry.Encoded), n.chain.commit.Height) {

@@ -41,7 +41,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 	l.origin = &origin{
 		outbox: outbox{laneTable: table, owner: l.owner, byID: map[stream.ID]*outgoingEntry{}},
 		pool:   pool, stream: stream.NewOrigin(node.Random.Uint64()), prices: map[stream.Sequence]Price{},
-		auditBlockCount: minAuditBlockCount, quota: quota{incarnations: map[uint64]bool{}},
+		auditBlockCount: minAuditBlockCount, quota: quota{incarnations: map[uint64]bool{}}, onFlush: func() {},
 	}
 	l.owner.timer, l.origin.timer = node.NewTimer(l.owner.flushQueues), node.NewTimer(l.origin.flushEntries)
 	l.tickTimer = node.NewTimer(l.handleTick)
@@ -54,7 +54,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 func (l *Lanes) SetProvenHeight(height int64) { l.table.provenHeight = height }
 
 // IsPaused reports whether the node is so far behind that it follows no lane.
-func (l *Lanes) IsPaused() bool { return l.table.isPaused }
+func (l *Lanes) IsPaused() bool { return l.table.sites.isPaused }
 
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
@@ -144,10 +144,6 @@ func (l *Lanes) deliverBatch(source batch.Reference, header batchHeader, entries
 	if err := l.table.recordBatch(l.table.findView(source.Lane), header, entries); err != nil || len(entries) == 0 {
 		return err
 	}
-	isReplicated := l.table.watchReplication(source)
-	for index := range entries {
-		entries[index].IsReplicated = isReplicated
-	}
 	l.pool.DeliverEntries(source, entries)
 	for _, entry := range entries {
 		l.origin.quota.recordDelivery(entry, l.origin.byID[entry.ID] != nil)
@@ -159,7 +155,6 @@ func (l *Lanes) deliverBatch(source batch.Reference, header batchHeader, entries
 }
 
 func (l *Lanes) HandleReplicaTips(lane batch.LaneID) {
-	l.table.proveReplication(lane)
 	l.origin.completeEntries(lane)
 	l.origin.acceptTransactions()
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -139,7 +138,6 @@ func decodeBatchBody(body []byte) (batchHeader, []Entry, error) {
 	}, body)
 	if virtual.IsEnabled {
 		chargeHashing(decoded.entries)
-		decoded.entries = slices.Clone(decoded.entries) // The caller sets IsReplicated.
 	}
 	return decoded.header, decoded.entries, err
 }

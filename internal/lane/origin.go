@@ -35,6 +35,8 @@ type origin struct {
 	stream *stream.Origin
 	timer  *mesh.Timer
 	quota  quota
+	// onFlush lets the backups of the same transactions leave with them.
+	onFlush func()
 	// prices has each pending transaction.
 	prices map[stream.Sequence]Price
 	// The transactions after sealedSequence have unsealedBytes.
@@ -130,6 +132,7 @@ func (o *origin) flushEntries() {
 		}
 	}
 	o.addSealedEntries(o.stream.Seal(o.capacity.commit.Height), sequences)
+	o.onFlush()
 	candidates := o.listCandidates()
 	if o.expireSubmissions(len(candidates) == 0) {
 		candidates = o.listCandidates()
@@ -162,11 +165,17 @@ func (o *origin) addSealedEntries(sealed []stream.Entry, sequences []stream.Sequ
 	o.sealedSequence, o.unsealedBytes = o.stream.GetLastSequence(), 0
 }
 
-// acceptTransactions is the only place that lets clients be answered: once a transaction and all its predecessors are
-// at a node in another site.
+// isOutOfCredit reports whether a halt has stopped a lane. Its entries then return only after the halt.
+func (o *origin) isOutOfCredit() bool {
+	return o.capacity.isHalted(o.mesh.Now()) &&
+		slices.ContainsFunc(o.listCandidates(), func(lane candidate) bool { return lane.queue.DelayMillis > 0 })
+}
+
+// acceptTransactions reports the transactions that, with all their predecessors, have reached a node in another site,
+// or can get no further. That paces the clients. Only a backup proves that the transactions are safe.
 func (o *origin) acceptTransactions() {
 	sequence := o.getReplicatedSequence()
-	if sequence < o.sealedSequence && o.isStandalone() {
+	if sequence < o.sealedSequence && (o.isStandalone() || o.isOutOfCredit()) {
 		sequence = o.sealedSequence
 	}
 	if sequence > o.acceptedSequence {

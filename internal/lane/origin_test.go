@@ -59,6 +59,7 @@ func TestWaitForLaneIsBounded(t *testing.T) {
 			c.Run(time.Second)
 		}, 2500 * time.Millisecond},
 		"unproven peers": {func(c *testChain) {
+			c.isHalted = true
 			c.isolateSites()
 			var reconnect func()
 			reconnect = func() {
@@ -92,5 +93,27 @@ func TestIsolatedSiteRefusesAfterOneMissedCommit(t *testing.T) {
 	if err := c.nodes[2].submitNew(testTransactionBytes, 1).refusal; !errors.Is(err, ErrCutOff) ||
 		errors.Is(err, ErrLanePending) {
 		t.Fatalf("refusal is %v, expected ErrCutOff without a wait", err)
+	}
+}
+
+func TestHighFeePassesLanesThatAHaltHasFilled(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4), capacityBytes: 100_000})
+	c.isHalted = true
+	c.offerLoad(c.nodes[:1], 1000, 10*time.Second)
+	submitted := c.nodes[0].submitNew(testTransactionBytes, 1000)
+	c.waitUntil(time.Second, "acceptance", func() bool { return submitted.acceptedAt != 0 })
+}
+
+func TestIdleLanesStayOpenWithShortBlockIntervals(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4)})
+	for range 200 {
+		c.commit.Height++
+		for _, node := range c.nodes {
+			node.Call(func() { node.HandleCommit(c.commit) })
+		}
+		c.Run(25 * time.Millisecond)
+		if count := len(c.listOwners()); count != 4 {
+			t.Fatalf("%d lanes are open at height %d, expected 4", count, c.commit.Height)
+		}
 	}
 }

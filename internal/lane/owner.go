@@ -76,7 +76,7 @@ func (o *owner) updateOwnership() {
 			o.isClosing = true
 			o.scheduleFlush()
 		}
-	case o.isPaused || o.sites.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
+	case o.sites.isPaused || o.sites.findReplicaRoundTrip() == mesh.Never && !o.isStandalone():
 		o.occupiedAt = now // Such a node cannot tell which lanes are vacant.
 	case now < o.recoveredAt && len(o.listOpenLanes()) > 0:
 		o.occupiedAt = now

@@ -53,6 +53,7 @@ var followerPowers = []int64{10, 10, 10, 10, 0}
 func TestAcceptanceWaitsForAnotherSite(t *testing.T) {
 	c := startChain(t, chainOptions{powers: listEqualPowers(6), roundTrip: 100 * time.Millisecond})
 	setOtherSiteSilent := func(isSilent bool) {
+		c.isHalted = isSilent // Half of the power is there.
 		for index := 1; index < len(c.nodes); index += 2 {
 			c.nodes[index].SetSilent(isSilent)
 		}

@@ -22,16 +22,16 @@ const settlingTime = 4 * time.Second
 
 const startupTime = 3 * time.Second
 
-// siteState is what a node knows of other sites at first hand. The node's section of a status is that byte, and
-// its committed height (8 bytes, big-endian).
+// siteState is what a node knows of other sites at first hand. The node's section of a status is that byte, its
+// committed height (8 bytes, big-endian), and a byte that is 1 while it follows no lane.
 type siteState byte
 
 const (
-	// siteAlone: no peer with power is in another site, and the chain has committed since the last one left.
+	// siteAlone: no peer is a remote replica, and the chain has committed since the last one was.
 	siteAlone siteState = iota
-	// siteIsolated: there is or was such a peer, but none is usable.
+	// siteIsolated: there was such a peer.
 	siteIsolated
-	// siteConnected: such a peer is usable.
+	// siteConnected: there is such a peer.
 	siteConnected
 )
 
@@ -40,16 +40,20 @@ type sitePeer struct {
 	state            siteState
 	addedAt, heardAt time.Duration
 	height           int64
+	isPaused         bool
 }
 
 // siteTracker decides whether a copy must be in another site. An isolated site and a halted chain with one site both
 // lack commits and distant peers, so it remembers the loss of such a peer until the chain commits. A node that has had
-// none, after a restart or behind its sentries, asks its peers. It implements mesh.Protocol.
+// none, on an empty disk or behind its sentries, asks the peers in its site. It implements mesh.Protocol.
 type siteTracker struct {
 	mesh *mesh.Mesh
-	// missingCommitCount is positive while a loss is remembered.
+	// missingCommitCount is positive while another site is remembered. saveOtherSite gets each change of that.
 	missingCommitCount int
+	saveOtherSite      func(isKnown bool)
 	height             int64
+	// isPaused is set while the node is behind, and follows no lane.
+	isPaused bool
 	// peers is indexed by mesh.Peer.Index.
 	peers []sitePeer
 	// heardAt is the time of the last status from a peer that can hold a copy.
@@ -57,15 +61,38 @@ type siteTracker struct {
 }
 
 func newSiteTracker(node *mesh.Mesh) *siteTracker {
-	tracker := &siteTracker{mesh: node}
+	tracker := &siteTracker{mesh: node, saveOtherSite: func(bool) {}, height: -1}
 	node.Register(mesh.ProtocolLanes, tracker)
 	return tracker
 }
 
-func isRemoteValidator(peer *mesh.Peer) bool { return peer.IsInOtherSite() && peer.Power > 0 }
+// isRemoteValidator is also true for a silent peer. One that follows no lane would confirm no batch.
+func (s *siteTracker) isRemoteValidator(peer *mesh.Peer) bool {
+	return peer.Power > 0 && peer.IsProvenRemote() && !s.peers[peer.Index].isPaused
+}
 
+// isRemoteReplica decides both whether there is another site, and whether a copy at peer is in one.
+func (s *siteTracker) isRemoteReplica(peer *mesh.Peer) bool {
+	return s.isRemoteValidator(peer) && peer.IsUsable()
+}
+
+func (s *siteTracker) hasRemoteReplica() bool {
+	return slices.ContainsFunc(s.mesh.GetPeers(), s.isRemoteReplica)
+}
+
+func (s *siteTracker) setMissingCommitCount(count int) {
+	if (count > 0) != (s.missingCommitCount > 0) {
+		s.saveOtherSite(count > 0)
+	}
+	s.missingCommitCount = count
+}
+
+// recordCommit does not count its first call, which has the height of the start.
 func (s *siteTracker) recordCommit(height int64) {
-	s.height, s.missingCommitCount = height, max(s.missingCommitCount-1, 0)
+	if s.height >= 0 && !s.hasRemoteReplica() {
+		s.setMissingCommitCount(max(s.missingCommitCount-1, 0))
+	}
+	s.height = height
 }
 
 // estimatePeerHeight returns the highest height that over half of the power of the node and its peers has reported.
@@ -86,28 +113,75 @@ func (s *siteTracker) estimatePeerHeight() int64 {
 	return 0
 }
 
-// hasOtherSite believes over a third of the peers. Peers without power count only if no peer has any.
+// hasOtherSite believes over a third of the peers in this site. Peers without power count only if no peer has any.
+// An unproven round trip counts only at the node's own start.
 func (s *siteTracker) hasOtherSite() bool {
-	if s.missingCommitCount > 0 || slices.ContainsFunc(s.mesh.GetPeers(), (*mesh.Peer).IsInOtherSite) {
+	if s.missingCommitCount > 0 {
 		return true
 	}
 	var weight, totalWeight float64
 	for _, peer := range s.mesh.GetPeers() {
-		peerWeight := max(float64(peer.Power), 1e-3)
-		if totalWeight += peerWeight; s.peers[peer.Index].state != siteAlone {
-			weight += peerWeight
+		switch known := s.peers[peer.Index]; {
+		case s.isRemoteReplica(peer) || s.mesh.Now() < settlingTime && peer.Power > 0 && peer.IsInOtherSite():
+			return true
+		case !peer.IsProvenRemote() && !known.isPaused:
+			peerWeight := max(float64(peer.Power), 1e-3)
+			if totalWeight += peerWeight; known.state != siteAlone {
+				weight += peerWeight
+			}
 		}
 	}
 	return 3*weight > totalWeight
 }
 
-// findReplicaRoundTrip returns that of the nearest usable peer that can hold a copy or pass one on, or mesh.Never.
+// replicaRank orders peers as holders of a copy, the best first.
+type replicaRank int
+
+const (
+	rankRemote replicaRank = iota
+	// rankRelay is a peer in this site that has a remote replica.
+	rankRelay
+	rankStaked
+	rankUnstaked
+	rankNone
+)
+
+// rankReplica takes the result of findWorstRank.
+func (s *siteTracker) rankReplica(peer *mesh.Peer, worstRank replicaRank) replicaRank {
+	rank := rankUnstaked
+	switch known := s.peers[peer.Index]; {
+	case !peer.IsUsable() || known.isPaused:
+		return rankNone
+	case s.isRemoteReplica(peer):
+		rank = rankRemote
+	case worstRank == rankRelay && known.state == siteConnected && !peer.IsInOtherSite():
+		rank = rankRelay
+	case peer.Power > 0:
+		rank = rankStaked
+	}
+	if rank > worstRank {
+		return rankNone
+	}
+	return rank
+}
+
+// findWorstRank returns the last rank whose copy counts. A node whose own peers in other sites have just fallen silent
+// uses no relay, since that may not have noticed the cut yet.
+func (s *siteTracker) findWorstRank() replicaRank {
+	switch {
+	case !s.hasOtherSite():
+		return rankUnstaked
+	case s.hasRemoteReplica() || s.missingCommitCount > 0 && slices.ContainsFunc(s.mesh.GetPeers(), s.isRemoteValidator):
+		return rankRemote
+	}
+	return rankRelay
+}
+
+// findReplicaRoundTrip returns that of the nearest peer that can hold a copy or pass one on, or mesh.Never.
 func (s *siteTracker) findReplicaRoundTrip() time.Duration {
-	roundTrip, hasOtherSite := mesh.Never, s.hasOtherSite()
-	isIndirect := !slices.ContainsFunc(s.mesh.GetPeers(), (*mesh.Peer).IsProvenRemote)
+	roundTrip, worstRank := mesh.Never, s.findWorstRank()
 	for _, peer := range s.mesh.GetPeers() {
-		if peer.IsUsable() &&
-			(!hasOtherSite || peer.IsProvenRemote() || isIndirect && s.peers[peer.Index].state == siteConnected) {
+		if s.rankReplica(peer, worstRank) != rankNone {
 			roundTrip = min(roundTrip, peer.RoundTrip)
 		}
 	}
@@ -133,34 +207,32 @@ func (s *siteTracker) AddPeer(peer *mesh.Peer) {
 	s.peers[peer.Index] = sitePeer{addedAt: s.mesh.Now()}
 }
 
-func (s *siteTracker) RemovePeer(peer *mesh.Peer) {
-	if removed := s.peers[peer.Index]; isRemoteValidator(peer) && removed.heardAt-removed.addedAt >= settlingTime {
-		s.missingCommitCount = forgetCommitCount
-	}
-}
+func (*siteTracker) RemovePeer(*mesh.Peer) {}
 
 func (s *siteTracker) AppendStatus(buffer []byte, _ *mesh.Peer) []byte {
-	state := siteAlone
-	if s.missingCommitCount > 0 {
+	state, pauseFlag := siteAlone, byte(0)
+	if s.hasRemoteReplica() {
+		state = siteConnected
+	} else if s.missingCommitCount > 0 {
 		state = siteIsolated
 	}
-	for _, peer := range s.mesh.GetPeers() {
-		if isRemoteValidator(peer) {
-			if state = siteIsolated; peer.IsUsable() && peer.IsProvenRemote() {
-				state = siteConnected
-				break
-			}
-		}
+	if s.isPaused {
+		pauseFlag = 1
 	}
-	return binary.BigEndian.AppendUint64(append(buffer, byte(state)), uint64(s.height))
+	return append(binary.BigEndian.AppendUint64(append(buffer, byte(state)), uint64(max(s.height, 0))), pauseFlag)
 }
 
 func (s *siteTracker) HandleStatus(from *mesh.Peer, section []byte) error {
-	if len(section) != 9 || siteState(section[0]) > siteConnected || section[1] > math.MaxInt8 {
-		return fmt.Errorf("lane status is %.16x, expected a state of at most %d and a height", section, siteConnected)
+	if len(section) != 10 || siteState(section[0]) > siteConnected || section[1] > math.MaxInt8 || section[9] > 1 {
+		return fmt.Errorf("lane status is %.16x, expected a state of at most %d, a height and a flag", section,
+			siteConnected)
 	}
-	s.peers[from.Index].state, s.peers[from.Index].heardAt = siteState(section[0]), s.mesh.Now()
-	s.peers[from.Index].height = int64(binary.BigEndian.Uint64(section[1:]))
+	sender := &s.peers[from.Index]
+	sender.state, sender.heardAt = siteState(section[0]), s.mesh.Now()
+	sender.height, sender.isPaused = int64(binary.BigEndian.Uint64(section[1:])), section[9] == 1
+	if s.isRemoteValidator(from) && sender.heardAt-sender.addedAt >= settlingTime {
+		s.setMissingCommitCount(forgetCommitCount)
+	}
 	if from.IsInOtherSite() || !s.hasOtherSite() {
 		s.heardAt = s.mesh.Now()
 	}

@@ -51,10 +51,10 @@ type laneView struct {
 	// header is that of the last batch, which arrived at heardAt. heartbeat is zero before the first batch.
 	header             batchHeader
 	heardAt, heartbeat time.Duration
+	// isBehind is set if the owner was over maxHeightLag blocks behind at heardAt.
+	isBehind bool
 	// clockOffset is the lowest difference between a batch's arrival and its SealedAt, and lag the last one's excess.
 	clockOffset, lag time.Duration
-	// unproven holds the batches of the last echoLifetime that are not known to be replicated, oldest first.
-	unproven []unprovenBatch
 	// excessBytes is what the lane has sealed beyond rateTolerance.
 	excessBytes int
 	// outstandingBytes have been submitted by this node, which prefers other lanes until avoidedUntil.
@@ -82,8 +82,6 @@ type laneTable struct {
 	views        []*laneView
 	ignoredUntil map[batch.LaneID]time.Duration
 	bannedUntil  map[chain.Address]time.Duration
-	// isPaused is set while the node is behind.
-	isPaused     bool
 	provenHeight int64
 	recoveredAt  time.Duration
 }
@@ -97,10 +95,9 @@ func (t *laneTable) findView(lane batch.LaneID) *laneView {
 	return nil
 }
 
-// isEnded reports whether a lane is closing, silent, or far behind the chain.
+// isEnded reports whether a lane is closing, silent, or was far behind the chain at its last batch.
 func (t *laneTable) isEnded(view *laneView) bool {
-	return view.header.IsClosing || t.mesh.Now()-view.heardAt > laneTimeout ||
-		view.heartbeat > 0 && view.header.Height < t.capacity.commit.Height-maxHeightLag
+	return view.header.IsClosing || t.mesh.Now()-view.heardAt > laneTimeout || view.isBehind
 }
 
 func (t *laneTable) isOpen(view *laneView) bool { return view.heartbeat > 0 && !t.isEnded(view) }
@@ -118,10 +115,10 @@ func (t *laneTable) listOpenLanes() (views []*laneView) {
 // considerLane follows another node's lane if it has room for it, or can drop an ended or worse one.
 func (t *laneTable) considerLane(descriptor batch.Descriptor) error {
 	lane := descriptor.Lane
-	if t.capacity.hasCommit() && len(t.views) == 0 && !t.isPaused {
+	if t.capacity.hasCommit() && len(t.views) == 0 && !t.sites.isPaused {
 		t.updatePause() // A lane starts with a backlog, which a node that is behind would discard.
 	}
-	if !t.capacity.hasCommit() || t.isPaused || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
+	if !t.capacity.hasCommit() || t.sites.isPaused || lane.Owner == t.mesh.Self.ID || t.mesh.Now() < t.ignoredUntil[lane] {
 		return nil
 	}
 	claimed := candidacy{node: lane.Owner, credential: descriptor.Credential}
@@ -201,8 +198,8 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 
 func (t *laneTable) updatePause() {
 	blockCount := max(t.sites.estimatePeerHeight(), t.provenHeight) - t.capacity.commit.Height
-	t.isPaused = blockCount > maxCatchUpLag || blockCount > maxJoinLag && len(t.views) == 0
-	if t.isPaused {
+	t.sites.isPaused = blockCount > maxCatchUpLag || blockCount > maxJoinLag && len(t.views) == 0
+	if t.sites.isPaused {
 		period := recoveryPeriod
 		if t.mesh.IsDownlinkFull() {
 			period = thinPeriod
@@ -240,6 +237,7 @@ func (t *laneTable) recordBatch(view *laneView, header batchHeader, entries []En
 	}
 	view.lag = offset - view.clockOffset
 	view.header, view.heardAt, view.heartbeat = header, now, computeHeartbeat(header, entries)
+	view.isBehind = header.Height < t.capacity.commit.Height-maxHeightLag
 	t.capacity.observedBytes += byteCount
 	return nil
 }

@@ -16,7 +16,7 @@ const (
 	termBlockCount = 1200
 	// newKeyTicket is added to the ticket of a key that is not in its Draw. It exceeds every other ticket.
 	newKeyTicket = 64
-	// resolveBlockCount is the number of blocks for which the stakes of a credential are cached.
+	// resolveBlockCount is the number of blocks for which the stakes of a credential are cached, unless it has none.
 	resolveBlockCount = 64
 )
 
@@ -39,9 +39,9 @@ func ListDrawHeights(height int64) [2]int64 {
 type candidacy struct {
 	node       mesh.NodeID
 	credential []byte
-	// stakes are valid below expiryHeight.
-	stakes       []mesh.Stake
-	expiryHeight int64
+	// stakes are those of resolvedHeight, and valid below expiryHeight.
+	stakes                       []mesh.Stake
+	resolvedHeight, expiryHeight int64
 	// ticket is the lowest of the stakes, and belongs to validator. It is infinite without a stake.
 	ticket    float64
 	validator chain.Address
@@ -53,9 +53,9 @@ func (c *candidacy) compareRank(other candidacy) int {
 
 // updateTicket returns the error of an invalid credential, which proves no stake.
 func (c *candidacy) updateTicket(services mesh.Services, commit *Commit) (err error) {
-	if commit.Height >= c.expiryHeight {
+	if commit.Height >= c.expiryHeight || len(c.stakes) == 0 && commit.Height > c.resolvedHeight {
 		c.stakes, err = services.ResolveStakes(c.node, c.credential)
-		c.expiryHeight = (commit.Height/resolveBlockCount + 1) * resolveBlockCount
+		c.resolvedHeight, c.expiryHeight = commit.Height, (commit.Height/resolveBlockCount+1)*resolveBlockCount
 	}
 	c.ticket = math.Inf(1)
 	for _, stake := range c.stakes {

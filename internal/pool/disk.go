@@ -22,10 +22,11 @@ type suspendedItem struct {
 }
 
 func (l *ledger) loadItems() error {
-	records, err := LoadLog(l.log, &l.mutex, l.options.FS, l.options.DataDirectory, l.options.Logger)
+	records, err := l.loadLog()
 	for _, record := range records {
-		l.markLocal(l.addItem(record.Transaction, sha256.Sum256(record.Transaction)),
-			&localRecord{logKey: record.Key, checkedHeight: record.Height, wasSuspended: true})
+		loaded := l.addItem(record.Transaction, sha256.Sum256(record.Transaction))
+		loaded.acceptedHeight = record.Height
+		l.markLocal(loaded, &localRecord{logKey: record.Key, checkedHeight: record.Height, wasSuspended: true})
 	}
 	return err
 }

@@ -28,6 +28,9 @@ func TestAcceptanceWaitsForAnotherSite(t *testing.T) {
 	require.ErrorIs(t, node.Replicate(t.Context(), nil), ErrNoPeers)
 	require.ErrorIs(t, node.submitText("c").Err, ErrNoPeers)
 	node.ledger.link.AcceptTransactions(2)
+	node.ledger.link.ConfirmBackups(1)
+	require.ErrorIs(t, node.Replicate(newCanceledContext(), nil), ErrNoBackup)
+	node.ledger.link.ConfirmBackups(2)
 	require.NoError(t, node.Replicate(t.Context(), nil))
 }
 
@@ -151,7 +154,10 @@ func TestOrderlyStopKeepsTheTransactionsOfOtherOrigins(t *testing.T) {
 		node.commitEmptyBlocks(savedDelayBlocks)
 		node.requireReap("1 0 0", "1 1 0")
 		require.Empty(t, node.takeEntries(), "every node would send them")
-		node.commitBlock("1 0 0")
+		node.HandOver(t.Context())
+		node.commitBlock("1 0 0") // It was being executed at the stop.
+		require.Equal(t, []string{"1 1 0"}, toTexts(node.restartAfterPowerLoss().List(10)))
+		node.commitEmptyBlocks(maxSavedAgeBlocks)
 		require.Empty(t, node.restartAfterPowerLoss().List(10))
 	})
 }
@@ -167,10 +173,13 @@ func TestReleasedFileOpensWholeAndInOrder(t *testing.T) {
 		options.FS, options.DataDirectory = vfs.Default, t.TempDir()
 		options.Blocks.(*replaytest.Blocks).AddBlock(2, "committed")
 		path := filepath.Join(options.DataDirectory, releasedFileName)
-		for range 2 { // The first start crashes before its removal of the file is durable.
+		for range 2 { // The first start crashes before its replacement of the file is durable.
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 			require.NoError(t, openNode(t, options).Close())
-			require.NoFileExists(t, path)
+			records, version, err := readReleasedFile(vfs.Default, path, options.Logger)
+			require.NoError(t, err)
+			require.Empty(t, records)
+			require.EqualValues(t, currentFileVersion, version, "earlier releases must refuse the home")
 		}
 		restarted := openNode(t, options)
 		restarted.runWork()

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abcitypes "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
@@ -26,6 +28,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 	"github.com/haltsafe/haltsafe/internal/pool/replay/replaytest"
 	"github.com/haltsafe/haltsafe/internal/stream"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const testBalance = 1000
@@ -126,14 +129,17 @@ func (a *nonceApplication) executeTransaction(encoded []byte) (code uint32) {
 
 // testLanes is a lane.Service whose entries the test carries. Each transaction gets its own entry.
 type testLanes struct {
-	mutex    sync.Mutex
-	origin   *stream.Origin
-	height   int64
-	sealed   []stream.Entry
-	minPrice lane.Price
-	err      error
-	forged   []batch.LaneID
-	tips     lane.SpreadTips
+	mutex       sync.Mutex
+	origin      *stream.Origin
+	incarnation uint64
+	height      int64
+	sealed      []stream.Entry
+	minPrice    lane.Price
+	err         error
+	forged      []batch.LaneID
+	tips        lane.SpreadTips
+	// records are the pending ones of the node's log.
+	records []streamlog.Record
 }
 
 func (l *testLanes) GetMinPrice() (lane.Price, error)           { return l.minPrice, l.err }
@@ -146,6 +152,12 @@ func (l *testLanes) AppendTransaction(encoded []byte, _ lane.Price) stream.Seque
 	sequence := l.origin.Append(encoded)
 	l.sealed = append(l.sealed, l.origin.Seal(l.height)...)
 	return sequence
+}
+
+func (l *testLanes) AddRecord(record streamlog.Record) { l.records = append(l.records, record) }
+
+func (l *testLanes) RemoveRecord(key streamlog.Key) {
+	l.records = slices.DeleteFunc(l.records, func(record streamlog.Record) bool { return record.Key == key })
 }
 
 func (l *testLanes) GetResendBytes() int {
@@ -173,6 +185,8 @@ type testNode struct {
 	events     []func()
 	eventMutex sync.Mutex
 	isBehind   atomic.Bool
+	// maxGas and maxBlockBytes, unless zero, are the limits after the next block.
+	maxGas, maxBlockBytes int64
 }
 
 var (
@@ -196,11 +210,13 @@ func openNode(t testing.TB, options Options) *testNode {
 }
 
 func openNodeOnHost(t testing.TB, options Options, host *p2p.Host) *testNode {
-	node := &testNode{t: t, options: options, lanes: &testLanes{origin: stream.NewOrigin(incarnationCount.Add(1))}}
+	incarnation := incarnationCount.Add(1)
+	node := &testNode{t: t, options: options, lanes: &testLanes{origin: stream.NewOrigin(incarnation), incarnation: incarnation}}
 	options.IsCurrent = func() bool { return !node.isBehind.Load() }
 	var err error
 	node.Pool, err = Open(options, Network{
 		Host: host, Post: node.postEvent, NewLanes: func(lane.Pool) lane.Service { return node.lanes },
+		NewBackups:            func(lane.BackupPool) lane.BackupService { return node.lanes },
 		Call:                  func(event func()) { node.useLanes(func(*testLanes) { event() }) },
 		OnBatch:               func(batch.Reference, [][]byte, []chain.Hash) {},
 		ScaleBackgroundPeriod: new(mesh.Self).ScaleBackgroundPeriod,
@@ -269,12 +285,15 @@ func (n *testNode) deliverTexts(epoch uint64, texts ...string) {
 func (n *testNode) echoEntries() []lane.Entry {
 	entries := n.takeEntries()
 	n.deliverEntries(entries...)
-	n.ledger.link.AcceptTransactions(n.ledger.link.getLastSequence())
+	position := n.ledger.link.getLastPosition()
+	n.ledger.link.AcceptTransactions(position.sequence)
+	n.ledger.link.ConfirmBackups(position.key)
 	return entries
 }
 
 // runWork is one iteration of Run.
 func (n *testNode) runWork() {
+	n.restoreBackups()
 	_ = n.resumeSuspended()
 	n.policy.processItems(n.t.Context(), false)
 	n.resendOverdue(n.t.Context())
@@ -358,7 +377,18 @@ func (n *testNode) commitBlock(texts ...string) {
 	if application, hasSequences := n.options.Application.(*sequenceApplication); hasSequences {
 		application.checkedSequence.Store(application.committedSequence.Add(int64(len(texts))))
 	}
-	n.Update(newState(height), block)
+	if application, hasAccounts := n.options.Application.(*accountApplication); hasAccounts {
+		application.commitBlock(n.t, texts)
+	}
+	state := newState(height)
+	state.Params.MaxBlockBytes = cmp.Or(n.maxBlockBytes, state.Params.MaxBlockBytes)
+	if n.maxGas != 0 {
+		update := &cmtproto.ConsensusParams{Block: &cmtproto.BlockParams{MaxBytes: state.Params.MaxBlockBytes, MaxGas: n.maxGas}}
+		var err error
+		state.Params, err = state.Params.ApplyUpdate(update, chain.RulesV5, height)
+		require.NoError(n.t, err)
+	}
+	n.Update(state, block)
 }
 
 func (n *testNode) commitEmptyBlocks(count int) {

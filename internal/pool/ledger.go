@@ -39,6 +39,8 @@ type item struct {
 	hash        chain.Hash
 	// local is set if this node has accepted the transaction.
 	local *localRecord
+	// acceptedHeight is the highest that an origin has stated. The block limits of lower heights do not apply.
+	acceptedHeight int64
 	// addedAt is the ledger's clock at the arrival.
 	addedAt int64
 	// firstSentAt and lastSentAt are the clock at the first and the last delivery. A resend also sets the latter.
@@ -119,6 +121,8 @@ type ledger struct {
 	// skippedHeight is that of the last SkipTo.
 	height, skippedHeight int64
 	maxBlockBytes         int
+	// skipsRecentBatches is set if the position of a transaction in the node's stream does not matter.
+	skipsRecentBatches bool
 }
 
 func newLedger(options Options, link *laneLink) *ledger {
@@ -147,9 +151,11 @@ func (l *ledger) addItem(transaction []byte, hash chain.Hash) *item {
 }
 
 // acceptItem makes this node an origin of accepted.
-// If the lanes have lately brought it to another site, they get it only once it is overdue.
+// If the lanes have lately brought it, they get it only once it is overdue.
 func (l *ledger) acceptItem(accepted *item, price lane.Price) {
-	l.markLocal(accepted, &localRecord{logKey: l.log.Add(accepted.transaction, l.height), submittedAt: l.clock})
+	l.markLocal(accepted, &localRecord{
+		logKey: l.log.Add(accepted.transaction, l.height), checkedHeight: l.height, submittedAt: l.clock,
+	})
 	if l.needsLane(accepted) {
 		l.submitItem(accepted, price)
 	} else {
@@ -161,13 +167,14 @@ func (l *ledger) acceptItem(accepted *item, price lane.Price) {
 
 // needsLane takes the pending item with a submission's hash, or nil.
 func (l *ledger) needsLane(known *item) bool {
-	return known == nil || !known.hasRemoteCopy() || l.getAge(known) >= sharedBlocks
+	return known == nil || !l.skipsRecentBatches || known.firstBatch == nil || l.getAge(known) >= sharedBlocks
 }
 
 // markLocal leaves marked suspended.
 func (l *ledger) markLocal(marked *item, record *localRecord) {
 	record.isSuspended = true
 	marked.local, l.localItems = record, append(l.localItems, marked)
+	l.link.changeBackup(streamlog.Record{Key: record.logKey, Height: record.checkedHeight, Transaction: marked.transaction}, false)
 	l.localUsage.addItem(marked, 1)
 	l.suspendedCount++
 }
@@ -203,6 +210,7 @@ func (l *ledger) removeItem(removed *item) {
 	if removed.local != nil {
 		l.withdrawItem(removed)
 		l.log.Remove(removed.local.logKey)
+		l.link.changeBackup(streamlog.Record{Key: removed.local.logKey}, true)
 		l.localUsage.addItem(removed, -1)
 	}
 }
@@ -256,7 +264,7 @@ func (l *ledger) startBlock(state *chain.State, isCurrent bool) {
 // findExpiry returns an empty reason if pending may stay.
 func (l *ledger) findExpiry(pending *item) (reason DropReason, detail string) {
 	switch age := l.getAge(pending); {
-	case len(pending.transaction) > l.getMaxTransactionBytes():
+	case len(pending.transaction) > l.getMaxTransactionBytes() && pending.acceptedHeight <= l.height:
 		return DropInvalid, exceededLimitsDetail
 	case age > lifetimeBlocks || age > sharedBlocks && pending.local == nil && !pending.isDelivered:
 		return DropExpired, fmt.Sprintf("not committed within %d blocks", lifetimeBlocks)

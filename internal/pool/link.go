@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 	"github.com/haltsafe/haltsafe/internal/stream"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const (
@@ -31,24 +32,27 @@ type delivery struct {
 	hashes  []chain.Hash
 }
 
-// streamChange is one call of the lane.Service: HandleCommit if commit is set, or else AppendTransaction or
-// RemoveTransaction.
+// streamChange is one call: HandleCommit if commit is set, AddRecord or RemoveRecord if logKey is, and otherwise
+// AppendTransaction or RemoveTransaction.
 type streamChange struct {
 	commit      *lane.Commit
 	isRemoval   bool
 	sequence    stream.Sequence
 	transaction []byte
 	price       lane.Price
+	logKey      streamlog.Key
+	height      int64
 }
 
 // laneLink passes calls between the loop of the lanes and the pool's goroutines. It implements lane.Pool.
 type laneLink struct {
 	network Network
-	// service belongs to the loop.
+	// service and backups belong to the loop.
 	service      lane.Service
+	backups      lane.BackupService
 	checkEntries func([]lane.Entry) []lane.Verdict
-	// workSignal follows each delivery, and checkSignal each call of CheckEntries.
-	workSignal, checkSignal platform.Signal
+	// workSignal follows each delivery, checkSignal each call of CheckEntries, and backupSignal each change for the disk.
+	workSignal, checkSignal, backupSignal platform.Signal
 
 	// mutex guards the fields below, and is held only briefly.
 	mutex                          sync.Mutex
@@ -57,12 +61,16 @@ type laneLink struct {
 	checks                         []func()
 	changes                        []streamChange
 	lastSequence, acceptedSequence stream.Sequence
-	// accepted, if not nil, is closed when acceptedSequence rises.
+	backupQueue
+	// accepted, if not nil, is closed when acceptedSequence or confirmedKey rises.
 	accepted chan struct{}
 }
 
 func newLaneLink(network Network) *laneLink {
-	return &laneLink{network: network, workSignal: platform.NewSignal(), checkSignal: platform.NewSignal()}
+	return &laneLink{
+		network: network, workSignal: platform.NewSignal(), checkSignal: platform.NewSignal(),
+		backupSignal: platform.NewSignal(),
+	}
 }
 
 func hashTransactions(transactions [][]byte) []chain.Hash {
@@ -175,12 +183,19 @@ func (l *laneLink) applyChanges() {
 	l.changes = nil
 	l.mutex.Unlock()
 	for _, change := range changes {
-		if change.commit != nil {
+		switch {
+		case change.commit != nil:
 			l.service.HandleCommit(*change.commit)
-		} else if change.isRemoval {
+		case change.logKey != 0 && change.isRemoval:
+			l.backups.RemoveRecord(change.logKey)
+		case change.logKey != 0:
+			l.backups.AddRecord(streamlog.Record{Key: change.logKey, Height: change.height, Transaction: change.transaction})
+		case change.isRemoval:
 			l.service.RemoveTransaction(change.sequence)
-		} else if sequence := l.service.AppendTransaction(change.transaction, change.price); sequence != change.sequence {
-			panic(fmt.Sprintf("the lanes assigned sequence %d, expected %d", sequence, change.sequence))
+		default:
+			if sequence := l.service.AppendTransaction(change.transaction, change.price); sequence != change.sequence {
+				panic(fmt.Sprintf("the lanes assigned sequence %d, expected %d", sequence, change.sequence))
+			}
 		}
 	}
 }
@@ -218,51 +233,70 @@ func (l *laneLink) getSpreadTips() (tips lane.SpreadTips) {
 func (l *laneLink) AcceptTransactions(last stream.Sequence) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.acceptedSequence = last; l.accepted != nil {
+	l.acceptedSequence = last
+	l.reportAcceptance()
+}
+
+// reportAcceptance requires the mutex.
+func (l *laneLink) reportAcceptance() {
+	if l.accepted != nil {
 		close(l.accepted)
 		l.accepted = nil
 	}
 }
 
-func (l *laneLink) getLastSequence() stream.Sequence {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.lastSequence
+// streamPosition is the end of the node's stream, and of its log.
+type streamPosition struct {
+	sequence stream.Sequence
+	key      streamlog.Key
 }
 
-// watchAcceptance returns nil if sequence is accepted.
-func (l *laneLink) watchAcceptance(sequence stream.Sequence) <-chan struct{} {
+func (l *laneLink) getLastPosition() streamPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if sequence <= l.acceptedSequence {
-		return nil
+	return streamPosition{l.lastSequence, l.lastKey}
+}
+
+// watchAcceptance returns nil if all up to position is accepted. Otherwise progress rises with what it still awaits.
+func (l *laneLink) watchAcceptance(position streamPosition) (changed <-chan struct{}, progress streamPosition) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	progress = streamPosition{min(position.sequence, l.acceptedSequence), min(position.key, l.confirmedKey)}
+	if progress == position {
+		return nil, progress
 	}
 	if l.accepted == nil {
 		l.accepted = make(chan struct{})
 	}
-	return l.accepted
+	return l.accepted, progress
 }
 
-// waitForAcceptance returns once a node in another site holds the transactions up to sequence.
-func (l *laneLink) waitForAcceptance(ctx context.Context, sequence stream.Sequence) error {
+// waitForAcceptance returns once the lanes have the transactions up to position, and another node's disk has them.
+func (l *laneLink) waitForAcceptance(ctx context.Context, position streamPosition) error {
+	var lastProgress streamPosition
+	cutOffTicker := time.NewTicker(cutOffCheckInterval)
+	defer cutOffTicker.Stop()
 	for progressTime := time.Now(); ; {
-		accepted := l.watchAcceptance(sequence)
-		if accepted == nil {
+		changed, progress := l.watchAcceptance(position)
+		switch {
+		case changed == nil:
 			return nil
+		case progress != lastProgress:
+			lastProgress, progressTime = progress, time.Now()
+			cutOffTicker.Reset(cutOffCheckInterval)
+		case time.Since(progressTime) > acceptanceTimeout:
+			return fmt.Errorf("%w within %v", ErrNoBackup, acceptanceTimeout)
 		}
 		select {
-		case <-accepted:
-			progressTime = time.Now()
-			continue
+		case <-changed:
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrNoBackup, ctx.Err())
-		case <-time.After(cutOffCheckInterval):
-		}
-		if _, err := l.getMinPrice(ctx); errors.Is(err, ErrNoPeers) {
-			return fmt.Errorf("%w: %w", ErrNoBackup, err)
-		}
-		if time.Since(progressTime) > acceptanceTimeout && l.watchAcceptance(sequence) != nil {
-			return fmt.Errorf("%w within %v", ErrNoBackup, acceptanceTimeout)
+		case <-cutOffTicker.C:
+			startTime := time.Now()
+			if _, err := l.getMinPrice(ctx); errors.Is(err, ErrNoPeers) {
+				return fmt.Errorf("%w: %w", ErrNoBackup, err)
+			}
+			progressTime = progressTime.Add(time.Since(startTime)) // The wait for a lane has its own timeout.
 		}
 	}
 }

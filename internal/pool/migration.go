@@ -9,10 +9,10 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 	"github.com/haltsafe/haltsafe/internal/pool/poolpb"
 	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
@@ -20,10 +20,12 @@ import (
 // LogDirectoryName is the directory of the log, within the data directory.
 const LogDirectoryName = "stream"
 
-// Release 0.3.0 kept pending transactions in one file, with a SavedBatch in each frame.
+// Release 0.3.0 kept pending transactions in one file, with a SavedBatch in each frame. Now the file has one empty batch
+// with currentFileVersion. Releases 0.3.0 and 0.4.0, which would overlook pending transactions, refuse that.
 const (
 	releasedFileName    = "mempool"
 	releasedFileVersion = 1
+	currentFileVersion  = 2
 )
 
 // shortHash is the start of a transaction's hash.
@@ -35,22 +37,27 @@ type releasedRecord struct {
 	isOrdered   bool
 }
 
-// LoadLog returns the distinct transactions that earlier runs have saved, in order. It moves those of release 0.3.0
-// into log, and then deletes their file. A repetition after a crash adds nothing. It precedes every other use of log.
-func LoadLog(
-	log *streamlog.Log, lock sync.Locker, fileSystem vfs.FS, dataDirectory string, logger *slog.Logger,
-) (records []streamlog.Record, err error) {
-	reportDamage := func(path string, ignoredBytes int) {
-		if ignoredBytes > 0 {
-			logger.Warn("the saved pending transactions have an interrupted write or damage",
-				"path", path, "ignored_bytes", ignoredBytes)
-		}
+func reportDamage(logger *slog.Logger, path string, ignoredBytes int) {
+	if ignoredBytes > 0 {
+		logger.Warn("the saved pending transactions have an interrupted write or damage",
+			"path", path, "ignored_bytes", ignoredBytes)
+	}
+}
+
+// loadLog returns the distinct transactions that earlier runs have saved, in order. It moves those of release 0.3.0
+// into the log, and then replaces their file. A repetition after a crash adds nothing.
+func (l *ledger) loadLog() (records []streamlog.Record, err error) {
+	log, fileSystem, dataDirectory := l.log, l.options.FS, l.options.DataDirectory
+	path := fileSystem.PathJoin(dataDirectory, releasedFileName)
+	released, version, err := readReleasedFile(fileSystem, path, l.options.Logger)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("load pending transactions: %s: %w", path, err)
 	}
 	loaded, ignoredBytes, err := log.Load()
 	if err != nil {
 		return nil, fmt.Errorf("load pending transactions: %w", err)
 	}
-	reportDamage(fileSystem.PathJoin(dataDirectory, LogDirectoryName), ignoredBytes)
+	reportDamage(l.options.Logger, fileSystem.PathJoin(dataDirectory, LogDirectoryName), ignoredBytes)
 	isLoaded := map[string]bool{}
 	for _, record := range loaded {
 		if isLoaded[string(record.Transaction)] {
@@ -59,32 +66,39 @@ func LoadLog(
 			records, isLoaded[string(record.Transaction)] = append(records, record), true
 		}
 	}
-
-	path := fileSystem.PathJoin(dataDirectory, releasedFileName)
-	released, ignoredBytes, err := readReleasedFile(fileSystem, path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if version == currentFileVersion {
 		return records, nil
 	}
-	if err != nil {
-		return nil, fmt.Errorf("migrate pending transactions: %s: %w", path, err)
-	}
-	reportDamage(path, ignoredBytes)
 	for _, record := range orderByPredecessor(released) {
 		if !isLoaded[string(record.Transaction)] {
 			record.Key = log.Add(record.Transaction, record.Height)
 			records, isLoaded[string(record.Transaction)] = append(records, record.Record), true
 		}
 	}
-	lock.Lock()
+	l.mutex.Lock()
 	commit := log.StartCommit()
-	lock.Unlock()
+	l.mutex.Unlock()
 	if err := commit.Wait(context.Background()); err != nil {
 		return nil, fmt.Errorf("migrate pending transactions: %w", err)
 	}
-	return records, fileSystem.Remove(path)
+	return records, writeVersionFile(fileSystem, path)
 }
 
-func readReleasedFile(fileSystem vfs.FS, path string) (records []*releasedRecord, ignoredBytes int, err error) {
+func writeVersionFile(fileSystem vfs.FS, path string) error {
+	body, err := (&poolpb.SavedBatch{Version: currentFileVersion}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	if err := durable.ReplaceFile(fileSystem, path+".tmp", path, streamlog.AppendFrame(nil, body, 0)); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// readReleasedFile returns a version of zero for a file without an intact batch.
+func readReleasedFile(
+	fileSystem vfs.FS, path string, logger *slog.Logger,
+) (records []*releasedRecord, version uint32, err error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, 0, err
@@ -93,16 +107,18 @@ func readReleasedFile(fileSystem vfs.FS, path string) (records []*releasedRecord
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, 0, err
 	}
+	ignoredBytes := 0
 	for len(content) > 0 {
 		var body []byte
 		var batch poolpb.SavedBatch
 		size := len(content)
-		if body, content = streamlog.CutFrame(content); body == nil || batch.UnmarshalVT(body) != nil {
+		if body, content = streamlog.CutFrame(content, 0); body == nil || batch.UnmarshalVT(body) != nil {
 			ignoredBytes += size - len(content)
 			continue
 		}
-		if batch.Version != releasedFileVersion {
-			return nil, 0, fmt.Errorf("format version is %d, expected %d", batch.Version, releasedFileVersion)
+		if version = batch.Version; version != releasedFileVersion && version != currentFileVersion {
+			return nil, 0, fmt.Errorf("format version is %d, expected at most %d; run a newer release", version,
+				currentFileVersion)
 		}
 		for _, transaction := range batch.Transactions {
 			record := &releasedRecord{Record: streamlog.Record{Transaction: transaction, Height: batch.Height}}
@@ -110,7 +126,8 @@ func readReleasedFile(fileSystem vfs.FS, path string) (records []*releasedRecord
 			records = append(records, record)
 		}
 	}
-	return records, ignoredBytes, nil
+	reportDamage(logger, path, ignoredBytes)
+	return records, version, nil
 }
 
 // orderByPredecessor restores the order of a peer's transactions, which the file has in order of arrival.

@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -34,8 +33,6 @@ type nonceFields struct {
 	// source is the lane that has first delivered an unverified item, or nil. isRepeated is set after a further delivery.
 	source     *batch.LaneID
 	isRepeated bool
-	// isReplicated is lane.Entry.IsReplicated of the first delivery that has it set, or else of the last, or nil.
-	isReplicated *atomic.Bool
 	// account is set once the item is indexed, and so are the fields below.
 	account     *account
 	nonce, cost uint64
@@ -50,8 +47,6 @@ type nonceFields struct {
 	// During selectItems, an item that can execute has isCandidate until the scan reaches it, and then isReached.
 	isCandidate, isReached bool
 }
-
-func (i *item) hasRemoteCopy() bool { return i.isReplicated != nil && i.isReplicated.Load() }
 
 // noncePool is the policy for a NonceApplication. Nonces give the order, so it ignores the links between entries.
 //
@@ -79,6 +74,7 @@ type noncePool struct {
 }
 
 func newNoncePool(items *ledger, application NonceApplication) *noncePool {
+	items.skipsRecentBatches = true
 	return &noncePool{
 		ledger: items, application: application, checkSlot: make(chan struct{}, 1), accounts: map[fastpath.Sender]*account{},
 	}
@@ -123,13 +119,11 @@ func (n *noncePool) receiveDeliveries() {
 				known := n.byHash.findItem(hashes[index])
 				if known != nil {
 					known.markDelivered(delivered.source, n.clock)
-					if known.isRepeated = true; !known.hasRemoteCopy() {
-						known.isReplicated = entry.IsReplicated
-					}
+					known.isRepeated = true
 				} else if !n.isFull() && (areObsolete == nil || !areObsolete[index]) {
 					added := n.addItem(transaction, hashes[index])
 					added.markDelivered(delivered.source, n.clock)
-					added.source, added.isReplicated = source, entry.IsReplicated
+					added.source, added.acceptedHeight = source, entry.Height
 				}
 			}
 			hashes = hashes[len(entry.Transactions):]

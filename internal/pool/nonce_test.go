@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"strconv"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -343,14 +342,13 @@ func TestSecondOriginTakesOverADuplicate(t *testing.T) {
 func TestReplicatedDuplicateCrossesNoLaneUntilOverdue(t *testing.T) {
 	node, _ := openNonceNode(t)
 	entries := toLaneEntries(stream.Entry{Incarnation: 1, Transactions: toBytes("1 0 0", "2 0 0", "3 0 0")})
-	entries[0].IsReplicated = new(atomic.Bool)
 	node.deliverEntries(entries...)
 	node.runWork()
-	entries[0].IsReplicated.Store(true)
 	require.ErrorIs(t, node.submitText("1 0 0").Err, ErrDuplicate)
 	require.ErrorIs(t, node.submitText("2 0 0").Err, ErrDuplicate)
+	require.ErrorIs(t, node.Replicate(newCanceledContext(), nil), ErrNoBackup, "a batch is on no disk")
+	require.Empty(t, node.echoEntries())
 	require.NoError(t, node.Replicate(t.Context(), nil))
-	require.Empty(t, node.takeEntries())
 	restarted := node.restartAfterPowerLoss()
 	restarted.runWork()
 	require.Equal(t, []string{"1 0 0", "2 0 0"}, listEntryTexts(restarted.takeEntries()))
@@ -405,7 +403,7 @@ func requireConsistentAccounts(t *testing.T, pool *noncePool) {
 }
 
 func TestRandomSchedulesProposeOnlyWhatExecutes(t *testing.T) {
-	for seed := range uint64(15) {
+	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		node, application := openNonceNode(t, func(options *Options) { options.MaxBytes = 1000 })
 		for range 200 {

@@ -1,8 +1,8 @@
 // Package pool holds transactions until they commit.
 //
-// The node that accepts a transaction, its origin, writes it to its disk and hands it to the lanes, which deliver it to
-// the pool of every node. The built-in application has a noncePool, and an external one a streamPool. Both keep their
-// transactions in a ledger.
+// The node that accepts a transaction, its origin, writes it to its disk and to that of one peer, and hands it to the
+// lanes, which deliver it to the pool of every node. The built-in application has a noncePool, and an external one a
+// streamPool. Both keep their transactions in a ledger.
 package pool
 
 import (
@@ -31,6 +31,7 @@ const (
 	workPause             = 200 * time.Millisecond
 	proposerWorkPause     = 40 * time.Millisecond
 	preparedProposerCount = 2
+	workTimeout           = 2 * time.Second
 )
 
 var hashLimits = p2p.Limits{
@@ -67,6 +68,8 @@ type Network struct {
 	// loop has stopped.
 	Post, Call func(event func())
 	NewLanes   func(lane.Pool) lane.Service
+	// NewBackups follows NewLanes. It is nil for a network that can have no other node.
+	NewBackups func(lane.BackupPool) lane.BackupService
 	// ScaleBackgroundPeriod lengthens a period while the process lacks CPU time.
 	ScaleBackgroundPeriod func(time.Duration) time.Duration
 	// OnBatch gets all transactions of each delivered batch, within the loop. It may keep the slices, but not modify them.
@@ -93,8 +96,11 @@ type policy interface {
 	// resumeItems submits, commits or refuses each of the suspended items, unless the pool has skipped blocks meanwhile.
 	// It fails if they must wait.
 	resumeItems(suspended []suspendedItem, skippedHeight int64) error
-	// listOverdue returns the items to resend, in order. No block up to height holds them.
-	listOverdue(ctx context.Context) (overdue []*item, height int64)
+	// listOverdue returns the items of each stream to resend, in order. No block up to height holds them.
+	listOverdue(ctx context.Context) (overdue [][]*item, height int64)
+	// findObsoleteRecords reports for each record whether it has committed, or never can. It ends before the first one
+	// for which the node lacks blocks.
+	findObsoleteRecords(records []*backupRecord) []bool
 	findVerified(hashes []chain.Hash) []bool
 	reapItems(maxBytes int) ([][]byte, []chain.Hash)
 	applyBlock(state *chain.State, block Block, isCurrent bool)
@@ -106,8 +112,13 @@ type policy interface {
 
 // Pool is safe for concurrent use.
 type Pool struct {
-	ledger *ledger
-	policy policy
+	ledger  *ledger
+	policy  policy
+	backups *backupStore
+	// blockSignal follows each new state.
+	blockSignal platform.Signal
+	// hasOtherSiteFile belongs to serveBackups.
+	hasOtherSiteFile bool
 	// state is nil before the first SkipTo.
 	state atomic.Pointer[chain.State]
 	round atomic.Int32
@@ -120,7 +131,7 @@ type Pool struct {
 // Open loads the transactions that earlier runs have saved. They precede every new one.
 func Open(options Options, network Network) (_ *Pool, err error) {
 	link := newLaneLink(network)
-	p := &Pool{ledger: newLedger(options, link)}
+	p := &Pool{ledger: newLedger(options, link), blockSignal: platform.NewSignal()}
 	historyOptions := replay.Options{
 		Blocks: options.Blocks, Host: network.Host, Logger: options.Logger,
 		Send: func(peer p2p.ID, payload []byte) bool {
@@ -136,11 +147,19 @@ func Open(options Options, network Network) (_ *Pool, err error) {
 	p.ledger.history = replay.New(historyOptions)
 	network.Host.Register(hashChannel, hashLimits, p.ledger.history.HandleMessage)
 	link.checkEntries = p.policy.checkEntries
-	link.service = network.NewLanes(link)
+	_, err = options.FS.Stat(p.getOtherSitePath())
+	p.hasOtherSiteFile, link.hasOtherSite = err == nil, err == nil
+	if link.service = network.NewLanes(link); network.NewBackups != nil {
+		link.backups = network.NewBackups(link)
+	}
+	if err = p.ledger.loadItems(); err != nil {
+		return nil, err
+	}
 	if p.peerRecords, err = p.ledger.loadPeerRecords(); err != nil {
 		return nil, err
 	}
-	return p, p.ledger.loadItems()
+	p.backups, err = openBackupStore(&options)
+	return p, err
 }
 
 // Run checks what the lanes deliver, until ctx ends. It follows the first SkipTo.
@@ -150,6 +169,12 @@ func (p *Pool) Run(ctx context.Context) error {
 	link := p.ledger.link
 	goroutines.Go(func() { p.ledger.history.Run(ctx) })
 	goroutines.Go(func() { link.serveChecks(ctx) })
+	goroutines.Go(func() { p.serveBackups(ctx) })
+	goroutines.Go(func() {
+		for p.blockSignal.Wait(ctx) {
+			p.restoreBackups()
+		}
+	})
 	for link.workSignal.Wait(ctx) {
 		if p.resumeSuspended() != nil {
 			link.workSignal.Send()
@@ -158,11 +183,20 @@ func (p *Pool) Run(ctx context.Context) error {
 		if isProposer {
 			pause = proposerWorkPause
 		}
-		p.policy.processItems(ctx, isProposer)
-		p.resendOverdue(ctx)
+		p.runStep(ctx, func(ctx context.Context) { p.policy.processItems(ctx, isProposer) })
+		p.runStep(ctx, p.resendOverdue)
 		platform.Sleep(ctx, pause)
 	}
 	return nil
+}
+
+// runStep ends a step after workTimeout, since each block starts an external application's checks again.
+func (p *Pool) runStep(ctx context.Context, step func(context.Context)) {
+	ctx, cancel := context.WithTimeout(ctx, workTimeout)
+	defer cancel()
+	if step(ctx); ctx.Err() != nil {
+		p.ledger.link.workSignal.Send()
+	}
 }
 
 // isProposer reports whether the node may build a block soon. The proposers of later heights follow the same sequence
@@ -206,6 +240,7 @@ func (p *Pool) publishState(state *chain.State) {
 	p.state.Store(state)
 	p.ledger.history.SetState(state)
 	p.ledger.link.workSignal.Send()
+	p.blockSignal.Send()
 }
 
 // ReleaseBlocks returns the height, at most retainHeight, below which blocks may be pruned now. It does not block.

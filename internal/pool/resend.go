@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	minResendBlocks = 6
 	// The probability of a resend doubles with each block of jitter, so about two of up to 2^maxResendJitter holders send.
 	maxResendJitter = 10
+	// maxResentStreamCount bounds the work for one block.
+	maxResentStreamCount = 16
 )
 
 // resendState is the ledger's view of the last block.
@@ -54,17 +57,19 @@ func (p *Pool) resendOverdue(ctx context.Context) {
 	overdue, height := p.policy.listOverdue(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var transactions [][]byte
-	price := maxPrice
-	for _, next := range overdue {
-		if maxBytes <= 0 {
-			break
+	for _, items := range overdue {
+		var transactions [][]byte
+		price := maxPrice
+		for _, next := range items {
+			if maxBytes <= 0 {
+				break
+			}
+			maxBytes -= len(next.transaction)
+			transactions, price, next.lastSentAt = append(transactions, next.transaction), min(price, next.price), l.clock
 		}
-		maxBytes -= len(next.transaction)
-		transactions, price, next.lastSentAt = append(transactions, next.transaction), min(price, next.price), l.clock
-	}
-	if len(transactions) > 0 {
-		l.link.resendTransactions(transactions, price, height)
+		if len(transactions) > 0 {
+			l.link.resendTransactions(transactions, price, height)
+		}
 	}
 }
 
@@ -78,7 +83,7 @@ func (l *laneLink) resendTransactions(transactions [][]byte, price lane.Price, h
 }
 
 // listOverdue returns the other origins' overdue items that a block of half the last one's size would take.
-func (n *noncePool) listOverdue(context.Context) (overdue []*item, height int64) {
+func (n *noncePool) listOverdue(context.Context) (overdue [][]*item, height int64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	isDue := func(pending *item) bool {
@@ -87,42 +92,55 @@ func (n *noncePool) listOverdue(context.Context) (overdue []*item, height int64)
 	if !slices.ContainsFunc(n.items, isDue) {
 		return nil, n.height
 	}
-	return slices.DeleteFunc(n.selectItems(n.overdueBytes, nil), func(next *item) bool { return !isDue(next) }), n.height
+	due := slices.DeleteFunc(n.selectItems(n.overdueBytes, nil), func(next *item) bool { return !isDue(next) })
+	return [][]*item{due}, n.height
 }
 
-// listOverdue first asks the application, which a node that is neither an origin nor a proposer has not done.
-func (s *streamPool) listOverdue(ctx context.Context) (overdue []*item, height int64) {
+// listOverdue first asks the application, which a node that is neither an origin nor a proposer has not done. The
+// streams stay apart, so that an omitted one holds back no other.
+func (s *streamPool) listOverdue(ctx context.Context) (overdue [][]*item, height int64) {
 	s.mutex.Lock()
 	needsCheck := len(s.findOverdueStreams()) > 0 || s.clock >= s.retriedAt+retryIntervalBlocks &&
 		slices.ContainsFunc(s.items, func(pending *item) bool { return pending.refusalCount > 0 && s.isOverdue(pending) })
 	s.mutex.Unlock()
-	if !needsCheck || s.lockAfterChecks(ctx) != nil {
+	if !needsCheck {
 		return nil, 0
 	}
-	defer s.checkMutex.Unlock()
+	if s.lockAfterChecks(ctx, false) == nil { // After a timeout, the checked items suffice.
+		defer s.checkMutex.Unlock()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.listPassedItems(s.findOverdueStreams()), s.height
+	isListed := map[uint64]bool{}
+	for _, stream := range s.findOverdueStreams() {
+		if streams := map[uint64]bool{stream: true}; !isListed[stream] && len(overdue) < maxResentStreamCount {
+			overdue = append(overdue, s.listPassedItems(streams))
+			maps.Copy(isListed, streams)
+		}
+	}
+	return overdue, s.height
 }
 
-// findOverdueStreams returns the streams whose first valid item is overdue. A backlog that blocks take in order is not,
-// and the later items of a stream that the application omits add no resends.
-func (s *streamPool) findOverdueStreams() map[uint64]bool {
-	isSeen, isOverdue := map[uint64]bool{}, map[uint64]bool{}
+// findOverdueStreams returns the streams whose first valid item is overdue, oldest first. A backlog that blocks take in
+// order is not, and the later items of a stream that the application omits add no resends.
+func (s *streamPool) findOverdueStreams() (overdue []uint64) {
+	isSeen := map[uint64]bool{}
 	for _, pending := range s.items {
 		if s.isProposable(pending) && !isSeen[pending.streams[0]] {
 			if isSeen[pending.streams[0]] = true; pending.passCount >= omittedPassCount && s.isOverdue(pending) {
-				isOverdue[pending.streams[0]] = true
+				overdue = append(overdue, pending.streams[0])
 			}
 		}
 	}
-	return isOverdue
+	return overdue
 }
 
 // listPassedItems returns the valid items of streams that blocks have passed over. It adds their predecessors in any
 // other stream, to the argument too, so every prefix of the result keeps the order of each origin.
 func (s *streamPool) listPassedItems(streams map[uint64]bool) (passed []*item) {
-	end := slices.IndexFunc(s.items, s.isAwaited)
+	end := slices.IndexFunc(s.items, func(next *item) bool {
+		return !next.isHeld && !s.exceedsLimits(next) && s.isAwaited(next)
+	})
 	if end < 0 {
 		end = len(s.items)
 	}

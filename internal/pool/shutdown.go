@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
@@ -15,6 +16,8 @@ const (
 	peerLogDirectoryName = "stream-peers"
 	// savedDelayBlocks is how long their origins have to deliver them again, before blocks take them without a batch.
 	savedDelayBlocks = 3
+	// maxSavedAgeBlocks covers the blocks that were decided, but not applied, at that stop.
+	maxSavedAgeBlocks = 2
 )
 
 // HandOver saves every pending transaction and replicates the local ones before a shutdown. The lanes should still be
@@ -41,14 +44,14 @@ func (p *Pool) HandOver(ctx context.Context) {
 	}
 }
 
-// Close releases the log. It follows HandOver and the end of Run.
-func (p *Pool) Close() error { return p.ledger.log.Close() }
+// Close releases the logs. It follows HandOver and the end of Run.
+func (p *Pool) Close() error { return errors.Join(p.ledger.log.Close(), p.backups.log.Close()) }
 
 func (l *ledger) getPeerLogPath() string {
 	return l.options.FS.PathJoin(l.options.DataDirectory, peerLogDirectoryName)
 }
 
-// savePeerItems keeps the transactions of a failed origin through a restart of all other nodes.
+// savePeerItems keeps the order between origins through a restart of the proposers.
 func (l *ledger) savePeerItems() error {
 	if err := l.options.FS.RemoveAll(l.getPeerLogPath()); err != nil {
 		return err
@@ -67,21 +70,32 @@ func (l *ledger) savePeerItems() error {
 
 func (l *ledger) loadPeerRecords() ([]streamlog.Record, error) {
 	log := streamlog.New(l.options.FS, l.getPeerLogPath(), &sync.Mutex{})
-	records, _, err := log.Load()
+	records, ignoredBytes, err := log.Load()
 	if err := errors.Join(err, log.Close()); err != nil {
 		return nil, fmt.Errorf("load the pending transactions of other nodes: %w", err)
 	}
+	reportDamage(l.options.Logger, l.getPeerLogPath(), ignoredBytes)
 	return records, nil
 }
 
-// addPeerItems ignores records from before the last block, which a run has loaded that then crashed.
+// addPeerItems leaves out what has committed since the stop. It ignores records older than maxSavedAgeBlocks, which a
+// run has loaded that then crashed.
 func (l *ledger) addPeerItems(records []streamlog.Record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range records {
-		if hash := sha256.Sum256(record.Transaction); record.Height >= l.height && l.byHash.findItem(hash) == nil {
+		hash := chain.Hash(sha256.Sum256(record.Transaction))
+		if record.Height < l.height {
+			locations, err := l.options.Blocks.FindTransactionsFrom(hash, record.Height+1)
+			if err != nil || record.Height < max(l.height-maxSavedAgeBlocks, l.options.Blocks.Base()-1) {
+				return
+			} else if len(locations) > 0 {
+				continue
+			}
+		}
+		if l.byHash.findItem(hash) == nil {
 			added := l.addItem(record.Transaction, hash)
-			added.wasSaved, added.streams = true, unbatchedStream
+			added.wasSaved, added.streams, added.acceptedHeight = true, unbatchedStream, record.Height
 		}
 	}
 }

@@ -29,6 +29,8 @@ type streamFields struct {
 	// passCount blocks have taken a later item or none. isOvertaken is set for a local item after the former.
 	passCount   uint8
 	isOvertaken bool
+	// isHeld is set while the item is beyond its stream's share of the next block, or follows such an item.
+	isHeld bool
 	// streams holds the incarnations that have delivered the item.
 	streams []uint64
 }
@@ -52,7 +54,7 @@ func (r *receivedEntry) copyTransactions() {
 }
 
 // streamPool is the policy for a plain ABCI application. Its items are in order of release, in which the application
-// checks them and blocks take them.
+// checks those that are not held. A block takes a prefix of what has passed.
 //
 // Of each origin's stream it holds the pending transactions up to some point, and no later one. A transaction that the
 // application refuses is skipped, and delays nothing.
@@ -63,6 +65,12 @@ type streamPool struct {
 	receiver     *stream.Receiver[receivedEntry]
 	checkState
 	maxBlockGas int64
+	// maxBlockCount is the number of transactions that a block can have, and requestBytes the limit of the last reapItems.
+	maxBlockCount, requestBytes int
+	shares                      *streamShares
+	hasHeldPeerItem             bool
+	// evictionHeights has the streams whose later entries the pool discards.
+	evictionHeights map[uint64]int64
 	// emptyBlockCount is the number of consecutive blocks that took no item.
 	emptyBlockCount int
 	// overtakenBytes is the moving average of the local bytes that a block overtakes.
@@ -74,7 +82,7 @@ type streamPool struct {
 func newStreamPool(items *ledger) *streamPool {
 	return &streamPool{
 		ledger: items, receiver: stream.NewReceiver[receivedEntry](receiverLimits),
-		propagationTimeout: defaultPropagationTimeout,
+		propagationTimeout: defaultPropagationTimeout, requestBytes: math.MaxInt, evictionHeights: map[uint64]int64{},
 	}
 }
 
@@ -84,7 +92,7 @@ func (s *streamPool) processItems(ctx context.Context, isProposer bool) {
 	s.mutex.Lock()
 	needsCheck := isProposer || s.localUsage.count > 0 || s.isHalfFull()
 	s.mutex.Unlock()
-	if needsCheck && s.options.IsCurrent() && s.lockAfterChecks(ctx) == nil {
+	if needsCheck && s.options.IsCurrent() && s.lockAfterChecks(ctx, false) == nil {
 		s.checkMutex.Unlock()
 	}
 }
@@ -123,7 +131,8 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 		released = s.receiver.MarkReleased(nil, entry.Settled, s.clock)
 	}
 	// A released entry is not skipped, since a faulty node can name any as settled.
-	if !s.isFull() && s.removeCommitted(&received) {
+	if !s.isFull() && !s.followsEviction(entry.Incarnation, !entry.Previous.IsZero(), entry.Height) &&
+		s.removeCommitted(&received) {
 		if _, isReleased := s.receiver.GetReleaseHeight(entry.Previous); !isReleased && !entry.Previous.IsZero() {
 			received.copyTransactions()
 		}
@@ -135,17 +144,31 @@ func (s *streamPool) receiveEntry(entry lane.Entry, received receivedEntry) {
 			s.receiver.Reset()
 			return
 		}
-		for index, hash := range next.hashes {
-			known := s.byHash.findItem(hash)
-			if known == nil {
-				known = s.addItem(next.transactions[index], hash)
-			} else if known.local == nil {
-				// Its origin's clock may be behind, and its sender has just found it valid.
-				known.addedAt, known.refusalCount = s.clock, min(known.refusalCount, 1)
+		if _, isEvicted := s.evictionHeights[next.incarnation[0]]; !isEvicted {
+			for index := range next.hashes {
+				s.releaseTransaction(&next, index)
 			}
-			known.markDelivered(next.source, s.clock)
-			known.addStream(next.incarnation)
 		}
+	}
+}
+
+// releaseTransaction adds a refused item anew. Its sender has just found it valid, and its successors follow it.
+func (s *streamPool) releaseTransaction(entry *receivedEntry, index int) {
+	known := s.byHash.findItem(entry.hashes[index])
+	isNew := known == nil || known.local == nil && known.refusalCount > 0
+	if known == nil {
+		known = s.addItem(entry.transactions[index], entry.hashes[index])
+	} else if isNew {
+		known = s.moveToEnd(known)
+		known.checkedFor, known.refusalCount, known.isHeld = 0, 0, false
+	}
+	if known.local == nil {
+		known.addedAt = s.clock // Its origin's clock may be behind.
+		known.acceptedHeight = max(known.acceptedHeight, entry.height)
+	}
+	known.markDelivered(entry.source, s.clock)
+	if known.addStream(entry.incarnation); known.isHeld || isNew && s.shares.followsHeldItem(known) {
+		s.shares.holdItem(known)
 	}
 }
 
@@ -225,13 +248,14 @@ func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
 	if s.maxBlockGas = state.Params.ToComet().Block.MaxGas; s.maxBlockGas < 0 {
 		s.maxBlockGas = math.MaxInt64
 	}
+	s.maxBlockCount = state.Params.GetMaxTransactionCount()
 	isHalfFull := s.isHalfFull()
 	for _, pending := range s.items {
 		switch reason, detail := s.findExpiry(pending); {
 		case pending.isRemoved:
 		case reason != "":
 			s.dropItem(pending, reason, detail)
-		case pending.gas > s.maxBlockGas:
+		case pending.gas > s.maxBlockGas && pending.acceptedHeight <= s.height:
 			s.dropItem(pending, DropInvalid, exceededLimitsDetail)
 		case isHalfFull && pending.local == nil && pending.refusalCount > 0:
 			s.removeItem(pending)
@@ -242,6 +266,8 @@ func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
 	s.receiver.ExpireBelow(s.clock - lifetimeBlocks)
 	s.finishBlock(state, isCurrent)
 	s.resetChecks(state.Params.BlockInterval())
+	s.holdItems()
+	s.evictHeldItems()
 	s.isCongested = s.findCongestion(s.listWaitingLocalItems, s.getAge) != nil
 }
 

@@ -20,15 +20,22 @@ const defaultPropagationTimeout = 600 * time.Millisecond
 // checkTransaction follows the checks, before which it could use up the nonce of a pending transaction.
 func (s *streamPool) checkTransaction(ctx context.Context, transaction []byte) Result {
 	s.receiveDeliveries()
-	if err := s.lockAfterChecks(ctx); err != nil {
+	if err := s.lockAfterChecks(ctx, true); err != nil {
 		return Result{Err: err}
 	}
 	defer s.checkMutex.Unlock()
-	return callCheckTx(ctx, s.options.Application, transaction, abcitypes.CheckTxType_New)
+	result := callCheckTx(ctx, s.options.Application, transaction, abcitypes.CheckTxType_New)
+	if result.IsPending() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.endProposal()
+	}
+	return result
 }
 
 // admitTransactions checks a refused transaction again if others arrive within propagationTimeout of startTime. Behind
-// a load balancer, another node may just have accepted its predecessor.
+// a load balancer, another node may just have accepted its predecessor. Unless that succeeds, the first answer
+// stands, since a refusal can change the check state too.
 func (s *streamPool) admitTransactions(
 	ctx context.Context, transactions [][]byte, minPrice lane.Price, startTime time.Time,
 ) []Result {
@@ -37,9 +44,12 @@ func (s *streamPool) admitTransactions(
 	for index, transaction := range transactions {
 		for pause := minRetryPause; ; pause *= 2 {
 			validCount := s.getValidCount()
-			results[index] = s.admitTransaction(ctx, transaction, minPrice > 0)
-			if results[index].Err != nil || results[index].Response.IsOK() ||
-				!s.waitForValidItem(ctx, validCount, pause, deadline) {
+			result := s.admitTransaction(ctx, transaction, minPrice > 0)
+			isRefused := result.Err == nil && result.Response.IsErr()
+			if pause == minRetryPause || !isRefused {
+				results[index] = result
+			}
+			if !isRefused || !s.waitForValidItem(ctx, validCount, pause, deadline) {
 				break
 			}
 		}
@@ -53,7 +63,7 @@ func (s *streamPool) waitForValidItem(
 ) bool {
 	for time.Now().Before(deadline) && len(s.link.network.Host.Peers()) > 0 &&
 		platform.Sleep(ctx, min(pause, time.Until(deadline))) {
-		if s.receiveDeliveries(); s.lockAfterChecks(ctx) != nil {
+		if s.receiveDeliveries(); s.lockAfterChecks(ctx, true) != nil {
 			return false
 		}
 		if s.checkMutex.Unlock(); s.getValidCount() != validCount {
@@ -71,7 +81,7 @@ func (s *streamPool) getValidCount() int {
 
 // admitTransaction applies the pool's limits first, because CheckTx advances the application's check state.
 func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, areLanesFull bool) Result {
-	if err := s.lockAfterChecks(ctx); err != nil {
+	if err := s.lockAfterChecks(ctx, true); err != nil {
 		return Result{Err: err}
 	}
 	defer s.checkMutex.Unlock()
@@ -98,6 +108,7 @@ func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, a
 		return Result{Err: errSuspended}
 	}
 	if result.Response.GasWanted > s.maxBlockGas {
+		s.endProposal()
 		return Result{Err: fmt.Errorf("%w: gas_wanted is %d, max_gas is %d",
 			ErrTooLarge, result.Response.GasWanted, s.maxBlockGas)}
 	}
@@ -106,7 +117,9 @@ func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, a
 		admitted = s.addItem(bytes.Clone(transaction), hash)
 	}
 	s.applyCheck(admitted, result.Response)
-	s.acceptItem(admitted, 0)
+	if s.acceptItem(admitted, 0); admitted.isHeld || s.shares.followsHeldItem(admitted) {
+		s.shares.holdItem(admitted)
+	}
 	return result
 }
 
@@ -122,7 +135,9 @@ func (s *streamPool) precheckLimits(transaction []byte, hash chain.Hash, areLane
 	case !s.localUsage.hasRoomFor(transaction, s.getLocalLimit()):
 		return s.describeFullPool()
 	case known != nil && known.refusalCount == 0:
-		s.acceptItem(known, 0)
+		if s.acceptItem(known, 0); known.isHeld {
+			s.shares.holdItem(known)
+		}
 		return ErrDuplicate
 	case known != nil:
 		s.removeItem(known) // At its position, the application has refused it.

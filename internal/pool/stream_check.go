@@ -8,6 +8,8 @@ import (
 	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	retryIntervalBlocks = 16
 	// The pause between two checks of a refused transaction doubles from minRetryPause.
 	minRetryPause = 10 * time.Millisecond
+	// durationSmoothingCount is the time constant of checkState.meanCheckDuration, in checks.
+	durationSmoothingCount = 256
 )
 
 // checkState mirrors the state that an application builds up in CheckTx and resets in Commit. As in CometBFT, the
@@ -25,8 +29,13 @@ const (
 type checkState struct {
 	// checkMutex is held for each CheckTx, and from Commit through Update. It is taken before the ledger's mutex.
 	checkMutex sync.Mutex
-	// The application has seen the first checkedCount items since Commit, except for the excluded and the often refused.
-	checkedCount int
+	// The application has seen the first checkedCount items since Commit, except for the excluded, the held and the
+	// often refused. Of the first heldCheckedCount, it has also seen the held local ones.
+	checkedCount, heldCheckedCount int
+	// checkOrder has what CheckTx has accepted since Commit, and the excluded items at their positions.
+	checkOrder []*item
+	// checkBudget is the time that the checks of one block can take.
+	meanCheckDuration, checkBudget time.Duration
 	// retriedAt is the clock at the last check of those.
 	retriedAt    int64
 	checkTimeout time.Duration
@@ -46,7 +55,8 @@ type refusal struct {
 
 func (s *streamPool) resetChecks(blockInterval time.Duration) {
 	s.checkedCount, s.checkTimeout = 0, max(minCheckTimeout, blockInterval/4)
-	s.refused, s.retries = nil, nil
+	s.heldCheckedCount, s.checkBudget = 0, blockInterval*3/4
+	s.checkOrder, s.refused, s.retries = nil, nil, nil
 	s.validCount++
 }
 
@@ -63,11 +73,12 @@ func (s *streamPool) lockForCommit() (unlock func()) {
 	return s.checkMutex.Unlock
 }
 
-// lockAfterChecks returns with checkMutex held and all items checked, or with an error and no lock.
-func (s *streamPool) lockAfterChecks(ctx context.Context) error {
+// lockAfterChecks returns with checkMutex held and all items checked, or with an error and no lock. A new
+// transaction follows the node's own held items, so isForSubmission includes those.
+func (s *streamPool) lockAfterChecks(ctx context.Context, isForSubmission bool) error {
 	for ctx.Err() == nil {
 		s.checkMutex.Lock()
-		hasChecked, err := s.checkNextItem(ctx)
+		hasChecked, err := s.checkNextItem(ctx, isForSubmission)
 		if !hasChecked {
 			return nil
 		}
@@ -80,14 +91,19 @@ func (s *streamPool) lockAfterChecks(ctx context.Context) error {
 }
 
 // checkNextItem requires checkMutex.
-func (s *streamPool) checkNextItem(ctx context.Context) (hasChecked bool, err error) {
+func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (hasChecked bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, isRetry := s.findUncheckedItem(), false
 	if next == nil {
-		if next, isRetry = s.takeRetry(), true; next == nil {
-			return false, nil
-		}
+		next = s.takeRetry()
+		isRetry = next != nil
+	}
+	if next == nil && isForSubmission {
+		next = s.findHeldLocalItem()
+	}
+	if next == nil {
+		return false, nil
 	}
 	transaction, kind, height := next.transaction, abcitypes.CheckTxType_New, s.height
 	if next.checkedFor != 0 && next.refusalCount == 0 {
@@ -102,8 +118,11 @@ func (s *streamPool) checkNextItem(ctx context.Context) (hasChecked bool, err er
 		}
 		return true, nil
 	}
+	startTime := time.Now()
 	result := callCheckTx(ctx, s.options.Application, transaction, kind)
+	duration := min(time.Since(startTime), minCheckTimeout)
 	s.mutex.Lock()
+	s.meanCheckDuration += (duration - s.meanCheckDuration) / durationSmoothingCount
 	// A snapshot restore does not wait for checkMutex, and CheckTx may have waited for that restore.
 	if result.Err != nil || s.height != height || next.isRemoved {
 		return true, result.Err
@@ -124,12 +143,32 @@ func (s *streamPool) findUncheckedItem() *item {
 		s.retriedAt = s.clock
 	}
 	for ; s.checkedCount < len(s.items); s.checkedCount++ {
-		if next := s.items[s.checkedCount]; !next.isRemoved && !s.isExcluded(next) && next.checkedFor <= s.height &&
-			(next.refusalCount < promptRetryCount || next.local != nil || s.retriedAt == s.clock) {
+		switch next := s.items[s.checkedCount]; {
+		case next.isRemoved || next.isHeld || next.checkedFor > s.height || s.exceedsLimits(next):
+		case s.isExcluded(next):
+			s.checkOrder = append(s.checkOrder, next)
+		case next.refusalCount < promptRetryCount || next.local != nil || s.retriedAt == s.clock:
 			return next
 		}
 	}
 	return nil
+}
+
+// findHeldLocalItem advances heldCheckedCount. The block's proposal ends at the first such item that passes.
+func (s *streamPool) findHeldLocalItem() *item {
+	for ; s.shares != nil && s.heldCheckedCount < len(s.items); s.heldCheckedCount++ {
+		if next := s.items[s.heldCheckedCount]; next.isHeld && next.isSubmitted() && next.checkedFor <= s.height {
+			return next
+		}
+	}
+	return nil
+}
+
+// endProposal follows a successful CheckTx of a transaction that is not in the pool.
+func (s *streamPool) endProposal() {
+	if count := len(s.checkOrder); count == 0 || s.checkOrder[count-1].hash != (chain.Hash{}) {
+		s.checkOrder = append(s.checkOrder, &item{})
+	}
 }
 
 // takeRetry returns a refused item that a later one may have made valid, or nil. Entries of different origins arrive in
@@ -169,12 +208,15 @@ func (s *streamPool) moveToEnd(moved *item) *item {
 func (s *streamPool) applyCheck(checked *item, response *abcitypes.ResponseCheckTx) {
 	if checked.checkedFor = s.height + 1; response.IsOK() {
 		checked.refusalCount, checked.gas = 0, max(0, response.GasWanted)
+		s.checkOrder = append(s.checkOrder, checked)
 		s.validCount++
 		return
 	}
 	checked.refusalCount = min(checked.refusalCount+1, promptRetryCount)
 	// An item that was suspended stays for its lifetime, since its predecessors may still be on another origin's disk.
-	if checked.isSubmitted() && !checked.local.wasSuspended {
+	// Any item stays for a while if its predecessor may be held back.
+	if checked.isSubmitted() && !checked.local.wasSuspended &&
+		(!s.hasHeldPeerItem || s.getAge(checked) > gapLifetimeBlocks) {
 		s.dropItem(checked, DropInvalid, describeCode(response.Code, response.Log))
 	}
 }

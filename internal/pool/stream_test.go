@@ -135,9 +135,12 @@ func TestOriginDropsWhatItsRecheckRefuses(t *testing.T) {
 
 func TestGasLimitBoundsBlocksAndTransactions(t *testing.T) {
 	node, _ := openPlainNode(t)
-	node.policy.(*streamPool).maxBlockGas = 5
+	node.maxGas = 5
+	node.commitBlock()
 	node.deliverTexts(1, "eeeeee")
 	node.acceptAll("aa", "bbb", "c")
+	node.requireReap() // They may depend on the first, which CheckTx has accepted.
+	node.commitBlock()
 	node.requireReap("aa", "bbb")
 	require.ErrorIs(t, node.submitText("dddddd").Err, ErrTooLarge)
 }
@@ -182,19 +185,19 @@ func TestOnlyABacklogThatBlocksTakeInOrderIsCongestion(t *testing.T) {
 }
 
 func TestOmittedBacklogLeavesRoomForOtherOrigins(t *testing.T) {
-	const blockBytes = 4 * (1 + blockOverheadBytes)
+	const blockBytes = 5 * (1 + blockOverheadBytes)
 	node, _ := openPlainNode(t)
 	node.deliverTexts(1, "a", "b", "c", "d", "e", "f")
 	node.deliverTexts(1, "f", "g") // The second follows one of the backlog.
 	node.deliverTexts(1, "x")
 	for range omittedPassCount {
-		require.Equal(t, []string{"a", "b", "c", "d"}, node.reapTexts(blockBytes))
+		require.Equal(t, []string{"a", "b", "c", "d", "e"}, node.reapTexts(blockBytes))
 		node.commitBlock()
 	}
 	require.Equal(t, []string{"a", "b", "x"}, node.reapTexts(blockBytes))
 	node.commitBlock("x")
 	node.deliverTexts(1, "y")
-	require.Equal(t, []string{"a", "b", "y"}, node.reapTexts(blockBytes))
+	require.Equal(t, []string{"a", "b", "c", "y"}, node.reapTexts(blockBytes))
 }
 
 func TestConsecutiveSequencesAreAcceptedAcrossCommits(t *testing.T) {
@@ -384,7 +387,7 @@ func (s *orderSimulation) runStep(step int) {
 		text := fmt.Sprint(index, "-", step)
 		node.submitAll(text)
 		s.publishEntries(node)
-		require.NoError(s.t, node.ledger.link.waitForAcceptance(s.t.Context(), node.ledger.link.getLastSequence()))
+		require.NoError(s.t, node.ledger.link.waitForAcceptance(s.t.Context(), node.ledger.link.getLastPosition()))
 		s.accepted[index] = append(s.accepted[index], text)
 	case choice < 33 && len(s.inFlight[index]) > 0:
 		position := s.random.IntN(len(s.inFlight[index]))
@@ -427,7 +430,7 @@ func newCanceledContext() context.Context {
 
 func TestRandomSchedulesCommitEachOriginsTransactionsOnceAndInOrder(t *testing.T) {
 	const nodeCount = 3
-	for seed := range uint64(12) {
+	for seed := range uint64(30) {
 		simulation := &orderSimulation{
 			t: t, random: rand.New(rand.NewPCG(seed, 2)), inFlight: make([][]lane.Entry, nodeCount),
 			accepted: make([][]string, nodeCount),

@@ -64,17 +64,17 @@ func takePrefix(transactions [][]byte, maxBytes int) [][]byte {
 	return transactions
 }
 
-// Replicate returns once all transactions that were admitted so far are on this node's disk, and at a node in another
-// site. A validator that commits without any peer needs only its disk.
+// Replicate returns once all transactions that were admitted so far are on this node's disk, and on that of a node in
+// another site, where there is one. A validator that commits without any peer needs only its disk.
 func (p *Pool) Replicate(ctx context.Context, _ [][]byte) error {
 	p.ledger.mutex.Lock()
-	commit, sequence := p.ledger.log.StartCommit(), p.ledger.link.getLastSequence()
+	commit, position := p.ledger.log.StartCommit(), p.ledger.link.getLastPosition()
 	isSuspended := p.ledger.suspendedCount > p.ledger.refusedCount
 	p.ledger.mutex.Unlock()
 	if isSuspended {
 		return errSuspended
 	}
-	if err := p.ledger.link.waitForAcceptance(ctx, sequence); err != nil {
+	if err := p.ledger.link.waitForAcceptance(ctx, position); err != nil {
 		return err
 	}
 	return waitForCommit(ctx, commit)

@@ -10,10 +10,11 @@ import (
 
 // OpenPool returns the node's pool, and registers its lanes. It is called once, before Run.
 func (n *Network) OpenPool(options pool.Options, blocks *store.Store) (*pool.Pool, error) {
+	var lanes *lane.Lanes
 	return pool.Open(options, pool.Network{
 		Host: n.host, Post: n.loop.Post, Call: n.loop.Call, ScaleBackgroundPeriod: n.loop.ScaleBackgroundPeriod,
 		NewLanes: func(receiver lane.Pool) lane.Service {
-			lanes := lane.New(n.loop.Mesh, receiver, func(listener batch.Listener) batch.Transport {
+			lanes = lane.New(n.loop.Mesh, receiver, func(listener batch.Listener) batch.Transport {
 				return tree.New(n.loop.Mesh, listener)
 			})
 			n.onProvenHeight = lanes.SetProvenHeight
@@ -21,6 +22,7 @@ func (n *Network) OpenPool(options pool.Options, blocks *store.Store) (*pool.Poo
 			n.blocks.protocol.IsBehind, n.statements.protocol.ArePeersAhead = lanes.IsPaused, lanes.IsPaused
 			return &seededLanes{Service: lanes, mesh: n.loop.Mesh, blocks: blocks}
 		},
-		OnBatch: n.blocks.protocol.AddBatch,
+		NewBackups: func(holder lane.BackupPool) lane.BackupService { return lanes.NewBackups(holder) },
+		OnBatch:    n.blocks.protocol.AddBatch,
 	})
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // A segment is a series of frames: the length and the CRC-32 of a body, both big-endian, and then that body. Unlike
-// Pebble's record format, this lets a reader continue after a damaged body. The first byte of a body is its kind, and
+// Pebble's record format, this lets a reader continue after any damage. The first byte of a body is its kind, and
 // each number in it is a uvarint.
 const (
 	frameHeaderBytes = 8
@@ -23,26 +23,42 @@ const (
 var errUnknownFormat = errors.New(
 	"unknown format; run a newer release, or delete the file and send its transactions again")
 
-// AppendFrame appends a frame with body, which must not be empty.
-func AppendFrame(content, body []byte) []byte {
+// AppendFrame appends a frame with body, which must not be empty. Its CRC starts from salt.
+func AppendFrame(content, body []byte, salt uint32) []byte {
 	content = binary.BigEndian.AppendUint32(content, uint32(len(body)))
-	return append(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(body)), body...)
+	return append(binary.BigEndian.AppendUint32(content, crc32.Update(salt, crc32.IEEETable, body)), body...)
 }
 
-// CutFrame returns a nil body if content does not start with a valid frame. The remainder is then empty, unless the
-// stated length leads further.
-func CutFrame(content []byte) (body, remainder []byte) {
-	if len(content) < frameHeaderBytes {
-		return nil, nil
+// CutFrame returns the first body of content, or nil if that is damaged. The remainder starts at the next valid frame.
+// A secret salt keeps a frame within a transaction from being taken for that.
+func CutFrame(content []byte, salt uint32) (body, remainder []byte) {
+	if body = readFrame(content, salt); body != nil {
+		return body, content[frameHeaderBytes+len(body):]
 	}
-	size, body := int(binary.BigEndian.Uint32(content)), content[frameHeaderBytes:]
-	if size == 0 || size > len(body) {
-		return nil, nil
+	end := 1
+	for end < len(content) && readFrame(content[end:], salt) == nil {
+		end++
 	}
-	if crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(content[4:]) {
-		return nil, body[size:]
+	if end > frameHeaderBytes && hasValidChecksum(content[:end], salt) {
+		body = content[frameHeaderBytes:end] // Only the length is damaged.
 	}
-	return body[:size], body[size:]
+	return body, content[min(end, len(content)):]
+}
+
+// readFrame returns nil unless content starts with a valid frame.
+func readFrame(content []byte, salt uint32) (body []byte) {
+	if len(content) <= frameHeaderBytes {
+		return nil
+	}
+	end := frameHeaderBytes + int(binary.BigEndian.Uint32(content))
+	if end == frameHeaderBytes || end > len(content) || !hasValidChecksum(content[:end], salt) {
+		return nil
+	}
+	return content[frameHeaderBytes:end]
+}
+
+func hasValidChecksum(frame []byte, salt uint32) bool {
+	return crc32.Update(salt, crc32.IEEETable, frame[frameHeaderBytes:]) == binary.BigEndian.Uint32(frame[4:])
 }
 
 // changes is the content of one write, or of one frame.
@@ -53,20 +69,20 @@ type changes struct {
 }
 
 // encode puts the removals last, so that an interrupted write loses no transaction that has moved to a new key.
-func (c changes) encode() (content []byte) {
+func (c changes) encode(salt uint32) (content []byte) {
 	body := []byte{kindAdditions}
 	for index, added := range c.added {
 		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(added.Key)), uint64(added.Height))
 		body = append(binary.AppendUvarint(body, uint64(len(added.Transaction))), added.Transaction...)
 		if len(body) >= targetFrameBytes || index == len(c.added)-1 {
-			content, body = AppendFrame(content, body), body[:1]
+			content, body = AppendFrame(content, body, salt), body[:1]
 		}
 	}
 	body = binary.AppendUvarint(append(body[:0], kindProgress), uint64(c.height))
 	for _, key := range c.removedKeys {
 		body = binary.AppendUvarint(body, uint64(key))
 	}
-	return AppendFrame(content, body)
+	return AppendFrame(content, body, salt)
 }
 
 func decodeChanges(body []byte) (decoded changes, err error) {

@@ -21,15 +21,14 @@ func (l *Log) Load() (records []Record, ignoredBytes int, err error) {
 		return nil, 0, err
 	}
 	slices.Sort(names)
-	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil ||
-			name != fmt.Sprintf(segmentNameFormat, number) {
+	for _, text := range names {
+		name, isValid := parseSegmentName(text)
+		if !isValid {
 			continue
 		}
-		byteCount, err := l.loadSegment(number)
+		byteCount, err := l.loadSegment(name)
 		if err != nil {
-			return nil, 0, fmt.Errorf("read %s: %w", l.files.getPath(number), err)
+			return nil, 0, fmt.Errorf("read %s: %w", l.files.getPath(name), err)
 		}
 		ignoredBytes += byteCount
 	}
@@ -38,8 +37,8 @@ func (l *Log) Load() (records []Record, ignoredBytes int, err error) {
 }
 
 // loadSegment syncs the file: after a crash of the process, it may hold unsynced copies of an older segment's records.
-func (l *Log) loadSegment(number uint64) (ignoredBytes int, err error) {
-	file, err := l.files.fileSystem.Open(l.files.getPath(number))
+func (l *Log) loadSegment(name segmentName) (ignoredBytes int, err error) {
+	file, err := l.files.fileSystem.Open(l.files.getPath(name))
 	if err != nil {
 		return 0, err
 	}
@@ -47,13 +46,13 @@ func (l *Log) loadSegment(number uint64) (ignoredBytes int, err error) {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	loaded := segment{number: number, size: len(content)}
+	loaded := segment{segmentName: name, size: len(content)}
 	// height applies to the first coveredCount keys.
 	height, coveredCount := int64(0), 0
 	for len(content) > 0 {
 		var body []byte
 		size := len(content)
-		if body, content = CutFrame(content); body == nil {
+		if body, content = CutFrame(content, name.salt); body == nil {
 			ignoredBytes += size - len(content)
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -76,7 +77,7 @@ func (c *Commit) Wait(ctx context.Context) error {
 func New(fileSystem vfs.FS, directory string, lock sync.Locker) *Log {
 	return &Log{
 		lock: lock, records: map[Key]Record{},
-		files: segmentFiles{fileSystem: fileSystem, directory: directory, targetBytes: targetSegmentBytes},
+		files: segmentFiles{fileSystem: fileSystem, directory: directory, targetBytes: targetSegmentBytes, salt: rand.Uint32()},
 	}
 }
 

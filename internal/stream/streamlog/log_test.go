@@ -183,7 +183,7 @@ func TestDamageHidesNoLaterRecordAndRaisesNoHeight(t *testing.T) {
 		log.Add([]byte("pending"), 9)
 	}))
 	require.NoError(t, log.Close())
-	path := log.files.getPath(1)
+	path := log.files.getPath(log.files.segments[0].segmentName)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	content[damagedOffset] ^= 1
@@ -191,7 +191,47 @@ func TestDamageHidesNoLaterRecordAndRaisesNoHeight(t *testing.T) {
 	_, records := openLog(t, vfs.Default, log.files.directory)
 	require.Equal(t, []Record{{1, 4, []byte("committed")}, {2, 9, []byte("pending")}}, records)
 
-	require.NoError(t, os.WriteFile(path, AppendFrame(nil, bytes.Repeat([]byte{kindProgress + 1}, 2)), 0o600))
+	unknownFrame := AppendFrame(nil, bytes.Repeat([]byte{kindProgress + 1}, 2), log.files.salt)
+	require.NoError(t, os.WriteFile(path, unknownFrame, 0o600))
 	_, _, err = New(vfs.Default, log.files.directory, &sync.Mutex{}).Load()
 	require.ErrorIs(t, err, errUnknownFormat)
+}
+
+// Each transaction is itself a frame of an unknown kind, which a search after the damage must not take for one.
+func TestDamageLosesOnlyItsOwnFrames(t *testing.T) {
+	const recordCount = 5
+	log, _ := openLog(t, vfs.Default, t.TempDir())
+	for index := range byte(recordCount) {
+		transaction := AppendFrame(nil, []byte{kindProgress + 1, index}, 0)
+		require.NoError(t, commitChanges(t, log, func() { log.Add(transaction, 1) }))
+	}
+	require.NoError(t, log.Close())
+	path := log.files.getPath(log.files.segments[0].segmentName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	countRecords := func(offset, size int) int {
+		damaged := bytes.Clone(content)
+		for index := range size {
+			damaged[offset+index] ^= 0x10
+		}
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		records, ignoredBytes, err := New(vfs.Default, log.files.directory, &sync.Mutex{}).Load()
+		require.NoError(t, err)
+		require.True(t, len(records) == recordCount || ignoredBytes > 0, "offset=%d", offset)
+		return len(records)
+	}
+	require.Equal(t, recordCount, countRecords(1, 1), "a damaged length loses nothing")
+	for offset := range len(content) - frameHeaderBytes {
+		require.GreaterOrEqual(t, countRecords(offset, frameHeaderBytes), recordCount-1, "offset=%d", offset)
+	}
+}
+
+func TestSegmentWithoutSaltOpens(t *testing.T) {
+	directory, expected := t.TempDir(), []Record{{1, 4, []byte("released")}}
+	require.NoError(t, os.WriteFile(directory+"/000000000007.log", changes{added: expected}.encode(0), 0o600))
+	log, _ := openLog(t, vfs.Default, directory)
+	require.NoError(t, commitChanges(t, log, func() { log.Add([]byte("new"), 4) }))
+	require.NoError(t, log.Close())
+	_, records := openLog(t, vfs.Default, directory)
+	require.Equal(t, append(expected, Record{2, 4, []byte("new")}), records)
 }

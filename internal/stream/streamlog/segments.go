@@ -7,14 +7,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	targetSegmentBytes = 1 << 20
-	segmentNameFormat  = "%012d.log"
-)
+const targetSegmentBytes = 1 << 20
+
+// segmentName has the salt of the frames' checksums, which is zero in the files of release 0.4.0.
+type segmentName struct {
+	number uint64
+	salt   uint32
+}
+
+func (n segmentName) String() string {
+	if n.salt == 0 {
+		return fmt.Sprintf("%012d.log", n.number)
+	}
+	return fmt.Sprintf("%012d-%08x.log", n.number, n.salt)
+}
+
+func parseSegmentName(text string) (name segmentName, isValid bool) {
+	_, _ = fmt.Sscanf(text, "%012d-%08x.log", &name.number, &name.salt) // It fails after the number without a salt.
+	return name, name.String() == text
+}
 
 type segment struct {
-	number uint64
-	size   int
+	segmentName
+	size int
 	// keys are those of its additions, including removed ones.
 	keys []Key
 }
@@ -25,14 +40,16 @@ type segmentFiles struct {
 	fileSystem  vfs.FS
 	directory   string
 	targetBytes int
+	// salt is that of new segments.
+	salt uint32
 	// segments is in ascending order. A new one is listed after its first durable write.
 	segments []segment
 	// head is the open file of the last segment, or nil.
 	head vfs.File
 }
 
-func (s *segmentFiles) getPath(number uint64) string {
-	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, number))
+func (s *segmentFiles) getPath(name segmentName) string {
+	return s.fileSystem.PathJoin(s.directory, name.String())
 }
 
 func (s *segmentFiles) listClosed() (closed []segment, byteCount int) {
@@ -48,16 +65,16 @@ func (s *segmentFiles) listClosed() (closed []segment, byteCount int) {
 // appendChanges returns once they are durable. After an error the file's content is unknown, so it gets no more writes.
 func (s *segmentFiles) appendChanges(appended changes) (err error) {
 	closed, _ := s.listClosed()
-	last := segment{number: 1}
+	last := segment{segmentName: segmentName{1, s.salt}}
 	if s.head != nil {
 		last = s.segments[len(closed)]
 	} else {
 		if len(closed) > 0 {
 			last.number = closed[len(closed)-1].number + 1
 		}
-		err = s.createHead(last.number)
+		err = s.createHead(last.segmentName)
 	}
-	content := appended.encode()
+	content := appended.encode(last.salt)
 	if err == nil {
 		_, err = s.head.Write(content)
 	}
@@ -65,7 +82,7 @@ func (s *segmentFiles) appendChanges(appended changes) (err error) {
 		err = s.head.SyncData()
 	}
 	if err != nil {
-		return fmt.Errorf("write %s: %w", s.getPath(last.number), errors.Join(err, s.closeHead()))
+		return fmt.Errorf("write %s: %w", s.getPath(last.segmentName), errors.Join(err, s.closeHead()))
 	}
 	for _, added := range appended.added {
 		last.keys = append(last.keys, added.Key)
@@ -77,7 +94,7 @@ func (s *segmentFiles) appendChanges(appended changes) (err error) {
 	return nil
 }
 
-func (s *segmentFiles) createHead(number uint64) error {
+func (s *segmentFiles) createHead(name segmentName) error {
 	if err := s.fileSystem.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
@@ -86,7 +103,7 @@ func (s *segmentFiles) createHead(number uint64) error {
 			return err
 		}
 	}
-	file, err := s.fileSystem.Create(s.getPath(number), vfs.WriteCategoryUnspecified)
+	file, err := s.fileSystem.Create(s.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -103,7 +120,7 @@ func (s *segmentFiles) closeHead() (err error) {
 
 func (s *segmentFiles) deleteOldest(count int) error {
 	for range count {
-		if err := s.fileSystem.RemoveAll(s.getPath(s.segments[0].number)); err != nil {
+		if err := s.fileSystem.RemoveAll(s.getPath(s.segments[0].segmentName)); err != nil {
 			return err
 		}
 		if err := s.syncDirectory(s.directory); err != nil {

@@ -1,0 +1,215 @@
+package lane
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
+)
+
+const (
+	// A holder that has failed is the last choice for holderPenalty.
+	holderPenalty = 30 * time.Second
+	// A holder is drawn among the peers within twice the shortest round trip, plus roundTripMargin.
+	roundTripMargin = 5 * time.Millisecond
+	// A peer gets no request while it has not acknowledged maxPeerQueueBytes.
+	maxPeerQueueBytes = 2 << 20
+)
+
+// BackupRequest asks a node to keep another's pending transactions on its disk.
+type BackupRequest struct {
+	// Sender is the peer, which may be a relay. Only it vouches for Origin.
+	Sender, Origin mesh.NodeID
+	IsStaked       bool
+	// Keys are comparable only within one Incarnation. No record below FirstKey is pending.
+	Incarnation uint64
+	FirstKey    streamlog.Key
+	// Records follow PreviousKey, which is zero if no earlier record is pending. They must not be modified.
+	PreviousKey streamlog.Key
+	Records     []streamlog.Record
+}
+
+// BackupPool is what Backups need from the rest of the node. As with Pool, no method may block or call back.
+type BackupPool interface {
+	// StoreBackup calls finish in a later event. Unless it refuses, the disk then holds every pending record of the
+	// origin up to lastKey.
+	StoreBackup(request BackupRequest, finish func(lastKey streamlog.Key, isRefused bool))
+	// ConfirmBackups reports that another node's disk holds every pending record of this node up to lastKey.
+	ConfirmBackups(lastKey streamlog.Key)
+	// SaveOtherSite reports a change of whether the node knows another site. WasOtherSiteSaved returns the last one
+	// before the start.
+	SaveOtherSite(isKnown bool)
+	WasOtherSiteSaved() bool
+}
+
+// BackupService mirrors the node's log of pending transactions. The node calls it within the event loop.
+type BackupService interface {
+	// AddRecord takes records in the order of their keys.
+	AddRecord(record streamlog.Record)
+	RemoveRecord(key streamlog.Key)
+}
+
+// backupPeer is the state for one peer.
+type backupPeer struct {
+	// sentKey bounds what the peer can confirm.
+	sentKey      streamlog.Key
+	avoidedUntil time.Duration
+	// relayTarget gets the peer's requests with relayAttempt.
+	relayTarget  *mesh.Peer
+	relayAttempt uint64
+}
+
+// Backups keeps the node's pending transactions on the disk of one peer, its holder, and serves as the holder or the
+// relay of other nodes. A holder is in another site, where there is one. It implements BackupService and mesh.Protocol.
+type Backups struct {
+	*laneTable
+	pool BackupPool
+	// peers is indexed by mesh.Peer.Index.
+	peers []backupPeer
+	backupSender
+}
+
+// NewBackups registers mesh.ProtocolPool. It precedes the first HandleCommit.
+func (l *Lanes) NewBackups(pool BackupPool) *Backups {
+	node := l.table.mesh
+	b := &Backups{laneTable: l.table, pool: pool, backupSender: backupSender{incarnation: node.Random.Uint64()}}
+	if pool.WasOtherSiteSaved() {
+		b.sites.missingCommitCount = forgetCommitCount
+	}
+	b.timer, l.origin.onFlush, b.sites.saveOtherSite = node.NewTimer(b.sendRecords), b.sendRecords, pool.SaveOtherSite
+	node.Register(mesh.ProtocolPool, b)
+	return b
+}
+
+// rankHolder puts the peers that have lately failed after all others.
+func (b *Backups) rankHolder(peer *mesh.Peer, worstRank replicaRank) (rank replicaRank, isEligible bool) {
+	if rank = b.sites.rankReplica(peer, worstRank); rank == rankNone {
+		return 0, false
+	}
+	if b.mesh.Now() < b.peers[peer.Index].avoidedUntil {
+		rank += rankNone
+	}
+	return rank, true
+}
+
+// selectHolder returns current, which may be nil, unless a peer has a better rank. It returns nil if none is eligible.
+func (b *Backups) selectHolder(current *mesh.Peer, worstRank replicaRank) *mesh.Peer {
+	var best []*mesh.Peer
+	bestRank, shortestRoundTrip := 2*rankNone, mesh.Never
+	for _, peer := range b.mesh.GetPeers() {
+		if rank, isEligible := b.rankHolder(peer, worstRank); isEligible && rank < bestRank {
+			best, bestRank, shortestRoundTrip = append(best[:0], peer), rank, peer.RoundTrip
+		} else if isEligible && rank == bestRank {
+			best, shortestRoundTrip = append(best, peer), min(shortestRoundTrip, peer.RoundTrip)
+		}
+	}
+	if len(best) == 0 {
+		return nil
+	}
+	if slices.Contains(best, current) {
+		return current
+	}
+	best = slices.DeleteFunc(best, func(peer *mesh.Peer) bool {
+		return peer.RoundTrip > 2*shortestRoundTrip+roundTripMargin
+	})
+	return best[b.mesh.Random.IntN(len(best))]
+}
+
+// HandleMessage implements mesh.Protocol.
+func (b *Backups) HandleMessage(from *mesh.Peer, message []byte) error {
+	var header backupHeader
+	headerBytes, err := binary.Decode(message, binary.BigEndian, &header)
+	if err != nil {
+		return fmt.Errorf("decode backup message of %d bytes: %w", len(message), err)
+	}
+	records, err := decodeBackupRecords(message[headerBytes:])
+	if err != nil {
+		return err
+	}
+	switch {
+	case header.Kind == kindStore:
+		b.storeRecords(from, header, records)
+	case header.Kind == kindRelay:
+		b.relayRequest(from, header, message[headerBytes:])
+	case header.Kind > kindRelayedReply:
+		return fmt.Errorf("backup message has kind %d, expected at most %d", header.Kind, kindRelayedReply)
+	case header.Origin == b.mesh.Self.ID:
+		b.applyReply(from, header)
+	case header.Kind == kindReply:
+		if origin := b.mesh.FindPeer(header.Origin); origin != nil && b.peers[origin.Index].relayTarget == from {
+			header.Kind = kindRelayedReply
+			b.sendMessage(origin, header, nil)
+		}
+	}
+	return nil
+}
+
+// sendMessage drops the message if the peer is slow to read. A timeout or a refusal then follows at the origin.
+func (b *Backups) sendMessage(to *mesh.Peer, header backupHeader, encodedRecords []byte) {
+	if to.GetUnacknowledgedBytes() < maxPeerQueueBytes {
+		b.mesh.Send(to, mesh.ProtocolPool, 0, encodeMessage(header, nil), encodedRecords)
+	}
+}
+
+func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []streamlog.Record) {
+	b.pool.StoreBackup(BackupRequest{
+		Sender: from.ID, Origin: header.Origin, IsStaked: from.Power > 0, Incarnation: header.Incarnation,
+		FirstKey: header.FirstKey, PreviousKey: header.LastKey, Records: records,
+	}, func(lastKey streamlog.Key, isRefused bool) {
+		if b.mesh.FindPeer(from.ID) == from {
+			header.Kind, header.LastKey, header.IsRefused = kindReply, lastKey, isRefused
+			b.sendMessage(from, header, nil)
+		}
+	})
+}
+
+// relayRequest draws a target for each attempt, since the last one may have failed.
+func (b *Backups) relayRequest(from *mesh.Peer, header backupHeader, encodedRecords []byte) {
+	source := &b.peers[from.Index]
+	if source.relayAttempt != header.Attempt && source.relayTarget != nil {
+		b.peers[source.relayTarget.Index].avoidedUntil = b.mesh.Now() + refusalPenalty
+		source.relayTarget = nil
+	}
+	header.Origin, source.relayAttempt = from.ID, header.Attempt
+	if source.relayTarget == nil || !b.sites.isRemoteReplica(source.relayTarget) {
+		source.relayTarget = b.selectHolder(nil, rankRemote)
+	}
+	if source.relayTarget == nil {
+		header.Kind, header.IsRefused = kindRelayedReply, true
+		b.sendMessage(from, header, nil)
+		return
+	}
+	header.Kind = kindStore
+	b.sendMessage(source.relayTarget, header, encodedRecords)
+}
+
+// AddPeer implements mesh.Protocol.
+func (b *Backups) AddPeer(peer *mesh.Peer) {
+	b.peers = append(b.peers, make([]backupPeer, max(peer.Index+1-len(b.peers), 0))...)
+	b.peers[peer.Index] = backupPeer{}
+}
+
+// RemovePeer implements mesh.Protocol.
+func (b *Backups) RemovePeer(peer *mesh.Peer) {
+	for index := range b.peers {
+		if b.peers[index].relayTarget == peer {
+			b.peers[index].relayTarget = nil
+		}
+	}
+	if b.holder == peer {
+		b.holder = nil
+		b.timer.Reset(0)
+	}
+}
+
+// AppendStatus implements mesh.Protocol.
+func (*Backups) AppendStatus(buffer []byte, _ *mesh.Peer) []byte { return buffer }
+
+// HandleStatus implements mesh.Protocol.
+func (*Backups) HandleStatus(*mesh.Peer, []byte) error { return nil }
+
+// ResumeSending implements mesh.Protocol.
+func (*Backups) ResumeSending(*mesh.Peer) {}

@@ -1,0 +1,148 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
+)
+
+// testHolder is the BackupPool of a node, in a test with one origin.
+type testHolder struct {
+	node    *testNode
+	backups *Backups
+	// storedKeys and hasOtherSite are on the disk.
+	storedKeys             []streamlog.Key
+	hasOtherSite           bool
+	lastKey, confirmedKey  streamlog.Key
+	isDiskHung, isRefusing bool
+}
+
+func (h *testHolder) StoreBackup(request BackupRequest, finish func(streamlog.Key, bool)) {
+	if h.isDiskHung {
+		return
+	}
+	isRefused := h.isRefusing || request.PreviousKey > h.getStoredKey()
+	for _, record := range request.Records {
+		if !isRefused && record.Key > h.getStoredKey() {
+			h.storedKeys = append(h.storedKeys, record.Key)
+		}
+	}
+	lastKey := h.getStoredKey()
+	h.node.Mesh.StartJob(func() {}, func() { finish(lastKey, isRefused) })
+}
+
+func (h *testHolder) getStoredKey() streamlog.Key { return slices.Max(append(h.storedKeys, 0)) }
+
+func (h *testHolder) ConfirmBackups(lastKey streamlog.Key) { h.confirmedKey = lastKey }
+func (h *testHolder) SaveOtherSite(isKnown bool)           { h.hasOtherSite = isKnown }
+func (h *testHolder) WasOtherSiteSaved() bool              { return h.hasOtherSite }
+
+func (n *testNode) addRecords(count, byteCount int) {
+	n.Call(func() {
+		for range count {
+			n.lastKey++
+			n.backups.AddRecord(streamlog.Record{Key: n.lastKey, Transaction: make([]byte, byteCount)})
+		}
+	})
+}
+
+// waitForBackup returns the node that has exactly the records from firstKey on.
+func (n *testNode) waitForBackup(timeout time.Duration, firstKey streamlog.Key) *testNode {
+	n.chain.t.Helper()
+	n.chain.waitUntil(timeout, "a confirmation", func() bool { return n.confirmedKey == n.lastKey })
+	index := slices.IndexFunc(n.chain.nodes, func(node *testNode) bool { return node.getStoredKey() == n.lastKey })
+	require.GreaterOrEqual(n.chain.t, index, 0, "no disk has key %d", n.lastKey)
+	require.Len(n.chain.t, n.chain.nodes[index].storedKeys, int(n.lastKey-firstKey)+1)
+	return n.chain.nodes[index]
+}
+
+func TestEachHolderIsInAnotherSiteAndHasEveryPredecessor(t *testing.T) {
+	for name, failHolder := range map[string]func(*testNode){
+		"crash":     func(holder *testNode) { holder.Kill() },
+		"hung disk": func(holder *testNode) { holder.isDiskHung = true },
+		"refusal":   func(holder *testNode) { holder.isRefusing = true },
+	} {
+		for _, isGuarded := range []bool{false, true} {
+			c := startChain(t, chainOptions{powers: listEqualPowers(6), hasBackups: true})
+			origin := c.nodes[2]
+			if isGuarded {
+				origin = c.addGuardedNode(c.nodes[2])
+			}
+			origin.addRecords(2000, 1000)
+			first := origin.waitForBackup(time.Second, 1)
+			origin.Call(func() { origin.backups.RemoveRecord(1) })
+			failHolder(first)
+			origin.addRecords(1, 1000)
+			second := origin.waitForBackup(2*time.Second, 2)
+			require.True(t, first != second && first.Index%2 == 1 && second.Index%2 == 1, "%s, isGuarded=%v", name, isGuarded)
+		}
+	}
+}
+
+func TestLostHolderIsReplacedWithoutANewRecord(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4), siteCount: 1, hasBackups: true})
+	origin := c.nodes[1]
+	origin.addRecords(3, 100)
+	lost := origin.waitForBackup(time.Second, 1)
+	lost.storedKeys = nil
+	lost.Kill()
+	c.Run(time.Second)
+	origin.waitForBackup(0, 1)
+}
+
+func TestIsolatedSiteConfirmsNoBackupAfterARestartOfAllItsNodes(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(6), hasBackups: true})
+	c.isHalted = true
+	for index, node := range c.nodes {
+		if node.Kill(); index%2 == 0 {
+			node.Restart()
+		}
+	}
+	c.Connect(c.Nodes[0], c.Nodes[2], time.Millisecond)
+	c.Connect(c.Nodes[2], c.Nodes[4], time.Millisecond)
+	origin := c.nodes[2]
+	origin.addRecords(1, 100)
+	c.Run(dropTimeout)
+	requireCutOff(t, origin)
+	require.Zero(t, origin.confirmedKey)
+	c.isHalted = false
+	origin.waitForBackup((forgetCommitCount+2)*time.Second, 1)
+	require.False(t, origin.hasOtherSite)
+}
+
+func TestSingleValidatorUsesAFollowerThatAnswers(t *testing.T) {
+	c := startChain(t, chainOptions{powers: []int64{10, 0}, hasBackups: true})
+	validator, follower := c.nodes[0], c.nodes[1]
+	validator.addRecords(1, 100)
+	require.Same(t, follower, validator.waitForBackup(time.Second, 1))
+	follower.isDiskHung = true
+	validator.addRecords(1, 100)
+	c.waitUntil(2*time.Second, "a confirmation", func() bool { return validator.confirmedKey == 2 })
+}
+
+// The follower and the validator are the only nodes of their site.
+func TestOnlyACurrentPeerWithPowerIsAnotherSite(t *testing.T) {
+	for _, power := range []int64{0, 1} {
+		c := startChain(t, chainOptions{powers: []int64{10, power, 10}, hasBackups: true})
+		c.nodes[1].isBehind = true
+		c.Run((maxCatchUpLag + forgetCommitCount + 3) * time.Second)
+		c.requireAcceptance(600*time.Millisecond, c.offerLoad(c.nodes[2:], 50, time.Second)...)
+		c.nodes[2].addRecords(1, 100)
+		require.Same(t, c.nodes[0], c.nodes[2].waitForBackup(time.Second, 1))
+	}
+}
+
+func TestMalformedBackupMessageIsAnError(t *testing.T) {
+	node := startChain(t, chainOptions{powers: listEqualPowers(2), hasBackups: true}).nodes[0]
+	header, record := encodeMessage(backupHeader{}, nil), appendBackupRecord(nil, streamlog.Record{Transaction: []byte{1}})
+	for _, message := range [][]byte{
+		header[:1], slices.Concat(header, record[:3]), slices.Concat(header, slices.Repeat(record, maxBackupRecordCount+1)),
+		encodeMessage(backupHeader{Kind: kindRelayedReply + 1}, nil),
+	} {
+		require.Error(t, node.backups.HandleMessage(node.Mesh.GetPeers()[0], message))
+	}
+}

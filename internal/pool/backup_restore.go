@@ -1,0 +1,120 @@
+package pool
+
+import (
+	"errors"
+	"math/rand/v2"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+)
+
+// restoreBlocks is the age at which a backup enters the holder's pool, unless it is there. A live origin has resent
+// the transaction by then.
+const restoreBlocks = minResendBlocks + 1
+
+// restoreBackups follows each block. It puts into the pool the due backups that no batch has brought, or that the pool
+// has lost in a restart or a snapshot. They are overdue there, so the node proposes or resends them.
+func (p *Pool) restoreBackups() {
+	l := p.ledger
+	l.mutex.Lock()
+	clock, maxBytes := l.clock, l.getMaxMemoryBytes()
+	l.mutex.Unlock()
+	for _, records := range p.backups.advanceClock(clock, maxBytes) {
+		p.restoreOrigin(records, clock)
+	}
+}
+
+// restoreOrigin takes all records of one origin, and restores them up to the last due one.
+func (p *Pool) restoreOrigin(records []*backupRecord, clock int64) {
+	p.backups.mutex.Lock()
+	for len(records) > 0 && records[len(records)-1].dueAt > clock {
+		records = records[:len(records)-1]
+	}
+	p.backups.mutex.Unlock()
+	missing, height := p.ledger.listMissingRecords(records)
+	areObsolete := p.policy.findObsoleteRecords(missing)
+	isRestorable := map[*backupRecord]bool{}
+	for index, isObsolete := range areObsolete {
+		isRestorable[missing[index]] = !isObsolete
+	}
+	isComplete := p.ledger.restoreRecords(records, isRestorable, height) && len(areObsolete) == len(missing)
+	p.backups.mutex.Lock()
+	defer p.backups.mutex.Unlock()
+	for _, record := range records {
+		isPending, wasMissing := isRestorable[record]
+		record.isObsolete = wasMissing && !isPending
+		if isComplete && wasMissing { // The pool may drop it again, so each restoration doubles the timeout.
+			record.dueAt = clock + max(restoreBlocks, clock-record.addedAt)
+		} else if isComplete && record.dueAt <= clock {
+			record.dueAt = clock + restoreBlocks
+		}
+	}
+}
+
+func (l *ledger) listMissingRecords(records []*backupRecord) (missing []*backupRecord, height int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, record := range records {
+		if known := l.byHash.findItem(record.hash); known == nil || !known.isDelivered && known.local == nil {
+			missing = append(missing, record)
+		}
+	}
+	return missing, l.height
+}
+
+// restoreRecords appends the records for which isRestorable is true, as of height. It ends at a missing one without an
+// answer, since the later ones would pass that. Each joins the streams of its predecessor.
+func (l *ledger) restoreRecords(
+	records []*backupRecord, isRestorable map[*backupRecord]bool, height int64,
+) (isComplete bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.height != height {
+		return false
+	}
+	streams, isHeld := []uint64{rand.Uint64()}, false
+	for _, record := range records {
+		known := l.byHash.findItem(record.hash)
+		isPending, hasAnswer := isRestorable[record]
+		switch {
+		case hasAnswer && !isPending:
+			continue
+		case known == nil && (!hasAnswer || l.isFull()):
+			return false
+		case known == nil:
+			known = l.addItem(record.transaction, record.hash)
+			known.acceptedHeight, known.streams, known.isHeld = record.height, streams, isHeld
+			known.addedAt -= restoreBlocks
+		}
+		if hasAnswer && !known.isDelivered {
+			known.markDelivered(nil, l.clock-2*minResendBlocks-maxResendJitter)
+		}
+		if isHeld = isHeld || known.isHeld; known.streams != nil {
+			streams = known.streams
+		}
+	}
+	l.link.workSignal.Send()
+	return true
+}
+
+func (n *noncePool) findObsoleteRecords(records []*backupRecord) (areObsolete []bool) {
+	transactions := make([][]byte, len(records))
+	for index, record := range records {
+		transactions[index] = record.transaction
+	}
+	for _, admission := range n.recheckTransactions(transactions) {
+		class := n.application.ClassifyCode(admission.Code)
+		areObsolete = append(areObsolete, class == fastpath.ClassNonceUsed || class == fastpath.ClassInvalid)
+	}
+	return areObsolete
+}
+
+func (s *streamPool) findObsoleteRecords(records []*backupRecord) (areObsolete []bool) {
+	for _, record := range records {
+		err := s.history.SearchBlocks(record.hash, record.height+1)
+		if err != nil && !errors.Is(err, ErrCommitted) {
+			break
+		}
+		areObsolete = append(areObsolete, err != nil)
+	}
+	return areObsolete
+}
