@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/mesh"
-	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 const (
@@ -26,19 +26,19 @@ type BackupRequest struct {
 	IsStaked       bool
 	// Keys are comparable only within one Incarnation. No record below FirstKey is pending.
 	Incarnation uint64
-	FirstKey    streamlog.Key
+	FirstKey    stream.Key
 	// Records follow PreviousKey, which is zero if no earlier record is pending. They must not be modified.
-	PreviousKey streamlog.Key
-	Records     []streamlog.Record
+	PreviousKey stream.Key
+	Records     []stream.Record
 }
 
 // BackupPool is what Backups need from the rest of the node. As with Pool, no method may block or call back.
 type BackupPool interface {
 	// StoreBackup calls finish in a later event. Unless it refuses, the disk then holds every pending record of the
 	// origin up to lastKey.
-	StoreBackup(request BackupRequest, finish func(lastKey streamlog.Key, isRefused bool))
+	StoreBackup(request BackupRequest, finish func(lastKey stream.Key, isRefused bool))
 	// ConfirmBackups reports that another node's disk holds every pending record of this node up to lastKey.
-	ConfirmBackups(lastKey streamlog.Key)
+	ConfirmBackups(lastKey stream.Key)
 	// SaveOtherSite reports a change of whether the node knows another site. WasOtherSiteSaved returns the last one
 	// before the start.
 	SaveOtherSite(isKnown bool)
@@ -48,14 +48,14 @@ type BackupPool interface {
 // BackupService mirrors the node's log of pending transactions. The node calls it within the event loop.
 type BackupService interface {
 	// AddRecord takes records in the order of their keys.
-	AddRecord(record streamlog.Record)
-	RemoveRecord(key streamlog.Key)
+	AddRecord(record stream.Record)
+	RemoveRecord(key stream.Key)
 }
 
 // backupPeer is the state for one peer.
 type backupPeer struct {
 	// sentKey bounds what the peer can confirm.
-	sentKey      streamlog.Key
+	sentKey      stream.Key
 	avoidedUntil time.Duration
 	// relayTarget gets the peer's requests with relayAttempt.
 	relayTarget  *mesh.Peer
@@ -154,11 +154,11 @@ func (b *Backups) sendMessage(to *mesh.Peer, header backupHeader, encodedRecords
 	}
 }
 
-func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []streamlog.Record) {
+func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []stream.Record) {
 	b.pool.StoreBackup(BackupRequest{
 		Sender: from.ID, Origin: header.Origin, IsStaked: from.Power > 0, Incarnation: header.Incarnation,
 		FirstKey: header.FirstKey, PreviousKey: header.LastKey, Records: records,
-	}, func(lastKey streamlog.Key, isRefused bool) {
+	}, func(lastKey stream.Key, isRefused bool) {
 		if b.mesh.FindPeer(from.ID) == from {
 			header.Kind, header.LastKey, header.IsRefused = kindReply, lastKey, isRefused
 			b.sendMessage(from, header, nil)

@@ -8,7 +8,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/wire"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/stream"
-	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 // maxBackupRecordCount bounds the records of a message.
@@ -34,14 +33,14 @@ type backupHeader struct {
 	// Incarnation is random for each start of the origin. Attempt counts its selections of a holder.
 	Incarnation, Attempt uint64
 	// No record below FirstKey is pending.
-	FirstKey streamlog.Key
+	FirstKey stream.Key
 	// LastKey is, in a request, the last record of earlier requests, or zero if none of them is pending. In a reply, the
 	// holder's disk has every pending record up to it.
-	LastKey   streamlog.Key
+	LastKey   stream.Key
 	IsRefused bool
 }
 
-func appendBackupRecord(encoded []byte, record streamlog.Record) []byte {
+func appendBackupRecord(encoded []byte, record stream.Record) []byte {
 	for _, number := range [...]uint64{uint64(record.Key), uint64(record.Height), uint64(len(record.Transaction))} {
 		encoded = binary.AppendUvarint(encoded, number)
 	}
@@ -49,7 +48,7 @@ func appendBackupRecord(encoded []byte, record streamlog.Record) []byte {
 }
 
 // decodeBackupRecords returns transactions that share the memory of encoded.
-func decodeBackupRecords(encoded []byte) (records []streamlog.Record, err error) {
+func decodeBackupRecords(encoded []byte) (records []stream.Record, err error) {
 	input := wire.NewReader(encoded)
 	for input.HasRemainder() {
 		if len(records) == maxBackupRecordCount {
@@ -57,7 +56,7 @@ func decodeBackupRecords(encoded []byte) (records []streamlog.Record, err error)
 		}
 		key, height := input.ReadUvarint("key", math.MaxInt64), input.ReadUvarint("height", math.MaxInt64-1)
 		transaction := input.ReadBytes("transaction", input.ReadInt("length", stream.MaxTransactionBytes))
-		records = append(records, streamlog.Record{Key: streamlog.Key(key), Height: int64(height), Transaction: transaction})
+		records = append(records, stream.Record{Key: stream.Key(key), Height: int64(height), Transaction: transaction})
 	}
 	return records, input.GetError()
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/mesh"
-	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // pendingRecord stays in its list for a while after its removal.
 type pendingRecord struct {
-	streamlog.Record
+	stream.Record
 	isRemoved bool
 }
 
@@ -31,12 +31,12 @@ type backupSender struct {
 	records      []pendingRecord
 	removedCount int
 	// lastKey is that of the last AddRecord, and confirmedKey that of the last ConfirmBackups.
-	lastKey, confirmedKey streamlog.Key
+	lastKey, confirmedKey stream.Key
 	// holder is nil if there is none. With isRelay, it passes the requests on.
 	holder  *mesh.Peer
 	isRelay bool
 	// In this attempt, the holder has got the records up to sentKey, and sentFirstKey as backupHeader.FirstKey.
-	sentKey, sentFirstKey streamlog.Key
+	sentKey, sentFirstKey stream.Key
 	// requestBytes has the size of each unanswered request, of which the first is awaited since waitingSince.
 	requestBytes []int
 	waitingSince time.Duration
@@ -45,15 +45,15 @@ type backupSender struct {
 }
 
 // searchRecords returns the index of the first record with at least key.
-func (s *backupSender) searchRecords(key streamlog.Key) int {
-	index, _ := slices.BinarySearchFunc(s.records, key, func(record pendingRecord, key streamlog.Key) int {
+func (s *backupSender) searchRecords(key stream.Key) int {
+	index, _ := slices.BinarySearchFunc(s.records, key, func(record pendingRecord, key stream.Key) int {
 		return cmp.Compare(record.Key, key)
 	})
 	return index
 }
 
 // findPendingKey returns the first pending key from key on, or else that after lastKey.
-func (s *backupSender) findPendingKey(key streamlog.Key) streamlog.Key {
+func (s *backupSender) findPendingKey(key stream.Key) stream.Key {
 	for _, record := range s.records[s.searchRecords(key):] {
 		if !record.isRemoved {
 			return record.Key
@@ -63,14 +63,14 @@ func (s *backupSender) findPendingKey(key streamlog.Key) streamlog.Key {
 }
 
 // AddRecord implements BackupService.
-func (b *Backups) AddRecord(record streamlog.Record) {
+func (b *Backups) AddRecord(record stream.Record) {
 	b.records, b.lastKey = append(b.records, pendingRecord{Record: record}), record.Key
 	b.timer.FireWithin(submitPeriod)
 }
 
 // RemoveRecord implements BackupService.
-func (b *Backups) RemoveRecord(key streamlog.Key) {
-	b.records[b.searchRecords(key)] = pendingRecord{streamlog.Record{Key: key}, true}
+func (b *Backups) RemoveRecord(key stream.Key) {
+	b.records[b.searchRecords(key)] = pendingRecord{stream.Record{Key: key}, true}
 	for b.removedCount++; len(b.records) > 0 && b.records[0].isRemoved; b.removedCount-- {
 		b.records = b.records[1:]
 	}
@@ -143,7 +143,9 @@ func (s *backupSender) hasWindow() bool {
 
 func (b *Backups) sendRequest() {
 	b.sentFirstKey = b.findPendingKey(0)
-	header := backupHeader{Origin: b.mesh.Self.ID, Incarnation: b.incarnation, Attempt: b.attempt, FirstKey: b.sentFirstKey}
+	header := backupHeader{
+		Origin: b.mesh.Self.ID, Incarnation: b.incarnation, Attempt: b.attempt, FirstKey: b.sentFirstKey,
+	}
 	if b.isRelay {
 		header.Kind = kindRelay
 	}
@@ -193,7 +195,7 @@ func (b *Backups) applyReply(from *mesh.Peer, reply backupHeader) {
 }
 
 // confirmRecords is the only caller of ConfirmBackups. It passes over the removed records that follow storedKey.
-func (b *Backups) confirmRecords(storedKey streamlog.Key) {
+func (b *Backups) confirmRecords(storedKey stream.Key) {
 	if lastKey := b.findPendingKey(storedKey+1) - 1; lastKey > b.confirmedKey {
 		b.confirmedKey = lastKey
 		b.pool.ConfirmBackups(lastKey)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 // testHolder is the BackupPool of a node, in a test with one origin.
@@ -15,13 +15,13 @@ type testHolder struct {
 	node    *testNode
 	backups *Backups
 	// storedKeys and hasOtherSite are on the disk.
-	storedKeys             []streamlog.Key
+	storedKeys             []stream.Key
 	hasOtherSite           bool
-	lastKey, confirmedKey  streamlog.Key
+	lastKey, confirmedKey  stream.Key
 	isDiskHung, isRefusing bool
 }
 
-func (h *testHolder) StoreBackup(request BackupRequest, finish func(streamlog.Key, bool)) {
+func (h *testHolder) StoreBackup(request BackupRequest, finish func(stream.Key, bool)) {
 	if h.isDiskHung {
 		return
 	}
@@ -35,23 +35,23 @@ func (h *testHolder) StoreBackup(request BackupRequest, finish func(streamlog.Ke
 	h.node.Mesh.StartJob(func() {}, func() { finish(lastKey, isRefused) })
 }
 
-func (h *testHolder) getStoredKey() streamlog.Key { return slices.Max(append(h.storedKeys, 0)) }
+func (h *testHolder) getStoredKey() stream.Key { return slices.Max(append(h.storedKeys, 0)) }
 
-func (h *testHolder) ConfirmBackups(lastKey streamlog.Key) { h.confirmedKey = lastKey }
-func (h *testHolder) SaveOtherSite(isKnown bool)           { h.hasOtherSite = isKnown }
-func (h *testHolder) WasOtherSiteSaved() bool              { return h.hasOtherSite }
+func (h *testHolder) ConfirmBackups(lastKey stream.Key) { h.confirmedKey = lastKey }
+func (h *testHolder) SaveOtherSite(isKnown bool)        { h.hasOtherSite = isKnown }
+func (h *testHolder) WasOtherSiteSaved() bool           { return h.hasOtherSite }
 
 func (n *testNode) addRecords(count, byteCount int) {
 	n.Call(func() {
 		for range count {
 			n.lastKey++
-			n.backups.AddRecord(streamlog.Record{Key: n.lastKey, Transaction: make([]byte, byteCount)})
+			n.backups.AddRecord(stream.Record{Key: n.lastKey, Transaction: make([]byte, byteCount)})
 		}
 	})
 }
 
 // waitForBackup returns the node that has exactly the records from firstKey on.
-func (n *testNode) waitForBackup(timeout time.Duration, firstKey streamlog.Key) *testNode {
+func (n *testNode) waitForBackup(timeout time.Duration, firstKey stream.Key) *testNode {
 	n.chain.t.Helper()
 	n.chain.waitUntil(timeout, "a confirmation", func() bool { return n.confirmedKey == n.lastKey })
 	index := slices.IndexFunc(n.chain.nodes, func(node *testNode) bool { return node.getStoredKey() == n.lastKey })
@@ -138,7 +138,7 @@ func TestOnlyACurrentPeerWithPowerIsAnotherSite(t *testing.T) {
 
 func TestMalformedBackupMessageIsAnError(t *testing.T) {
 	node := startChain(t, chainOptions{powers: listEqualPowers(2), hasBackups: true}).nodes[0]
-	header, record := encodeMessage(backupHeader{}, nil), appendBackupRecord(nil, streamlog.Record{Transaction: []byte{1}})
+	header, record := encodeMessage(backupHeader{}, nil), appendBackupRecord(nil, stream.Record{Transaction: []byte{1}})
 	for _, message := range [][]byte{
 		header[:1], slices.Concat(header, record[:3]), slices.Concat(header, slices.Repeat(record, maxBackupRecordCount+1)),
 		encodeMessage(backupHeader{Kind: kindRelayedReply + 1}, nil),

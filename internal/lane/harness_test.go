@@ -197,7 +197,7 @@ func (n *testNode) buildProtocols(node *mesh.Mesh) {
 	n.Lanes = New(node, n, func(batch.Listener) batch.Transport { return tree.New(node, n) })
 	if n.chain.options.hasBackups {
 		n.confirmedKey, n.backups = 0, n.NewBackups(&n.testHolder)
-		n.testHolder.node = n
+		n.node = n
 	}
 	n.HandleCommit(n.chain.commit)
 }

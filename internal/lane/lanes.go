@@ -34,6 +34,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 		capacity:     capacity{laneCount: 1, concentration: 1, congestedRate: math.Inf(1)},
 		ignoredUntil: map[batch.LaneID]time.Duration{}, bannedUntil: map[chain.Address]time.Duration{},
 	}
+	table.sites.onRemovedPeer = table.markOwnerGone
 	l := &Lanes{OnBlockLimit: func(int64) {}, table: table, pool: pool}
 	l.owner = &owner{
 		laneTable: table, pool: pool, deliverBatch: l.deliverBatch, queues: laneQueues{capacity: &table.capacity},

@@ -167,3 +167,28 @@ func TestNodeThatStartsBehindDownloadsNoBatch(t *testing.T) {
 	c.offerLoad(others, 100, 2*time.Second)
 	requireWithin(t, "delivered bytes", restarted.deliveredBytes, 0, 0)
 }
+
+// stakeResolver knows only the stakes of one credential.
+type stakeResolver struct {
+	mesh.Services
+	stakes []mesh.Stake
+}
+
+func (r stakeResolver) ResolveStakes(mesh.NodeID, []byte) ([]mesh.Stake, error) { return r.stakes, nil }
+
+func TestNewValidatorOpensALaneAtOnce(t *testing.T) {
+	var own candidacy
+	for height, stakes := range [][]mesh.Stake{nil, {{Power: 1}}} {
+		if err := own.updateTicket(stakeResolver{stakes: stakes}, &Commit{Height: int64(height)}); err != nil ||
+			len(own.stakes) != len(stakes) {
+			t.Fatalf("stakes are %v with error %v at height %d, expected %v", own.stakes, err, height, stakes)
+		}
+	}
+}
+
+func TestStandbyReplacesTheOnlyLaneAtOnce(t *testing.T) {
+	c := startChain(t, chainOptions{powers: []int64{0, 10, 10}, sharedKeyCount: 2, siteCount: 1})
+	c.listOwners()[0].Kill()
+	c.Run(1500 * time.Millisecond)
+	c.requireAcceptance(600*time.Millisecond, c.nodes[0].submitNew(testTransactionBytes, 1))
+}

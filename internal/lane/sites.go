@@ -51,6 +51,7 @@ type siteTracker struct {
 	// missingCommitCount is positive while another site is remembered. saveOtherSite gets each change of that.
 	missingCommitCount int
 	saveOtherSite      func(isKnown bool)
+	onRemovedPeer      func(*mesh.Peer)
 	height             int64
 	// isPaused is set while the node is behind, and follows no lane.
 	isPaused bool
@@ -207,7 +208,7 @@ func (s *siteTracker) AddPeer(peer *mesh.Peer) {
 	s.peers[peer.Index] = sitePeer{addedAt: s.mesh.Now()}
 }
 
-func (*siteTracker) RemovePeer(*mesh.Peer) {}
+func (s *siteTracker) RemovePeer(peer *mesh.Peer) { s.onRemovedPeer(peer) }
 
 func (s *siteTracker) AppendStatus(buffer []byte, _ *mesh.Peer) []byte {
 	state, pauseFlag := siteAlone, byte(0)

@@ -52,7 +52,8 @@ type laneView struct {
 	header             batchHeader
 	heardAt, heartbeat time.Duration
 	// isBehind is set if the owner was over maxHeightLag blocks behind at heardAt.
-	isBehind bool
+	// isOwnerGone is set if this node's connection to the owner has ended since then.
+	isBehind, isOwnerGone bool
 	// clockOffset is the lowest difference between a batch's arrival and its SealedAt, and lag the last one's excess.
 	clockOffset, lag time.Duration
 	// excessBytes is what the lane has sealed beyond rateTolerance.
@@ -95,9 +96,16 @@ func (t *laneTable) findView(lane batch.LaneID) *laneView {
 	return nil
 }
 
-// isEnded reports whether a lane is closing, silent, or was far behind the chain at its last batch.
+// isEnded reports whether a lane is closing or silent, or its owner is far behind the chain or has disconnected.
 func (t *laneTable) isEnded(view *laneView) bool {
-	return view.header.IsClosing || t.mesh.Now()-view.heardAt > laneTimeout || view.isBehind
+	return view.header.IsClosing || t.mesh.Now()-view.heardAt > laneTimeout || view.isBehind || view.isOwnerGone
+}
+
+// markOwnerGone lets a standby open a lane without laneTimeout. The next batch reverts it.
+func (t *laneTable) markOwnerGone(peer *mesh.Peer) {
+	for _, view := range t.views {
+		view.isOwnerGone = view.isOwnerGone || view.Lane.Owner == peer.ID
+	}
 }
 
 func (t *laneTable) isOpen(view *laneView) bool { return view.heartbeat > 0 && !t.isEnded(view) }
@@ -237,7 +245,7 @@ func (t *laneTable) recordBatch(view *laneView, header batchHeader, entries []En
 	}
 	view.lag = offset - view.clockOffset
 	view.header, view.heardAt, view.heartbeat = header, now, computeHeartbeat(header, entries)
-	view.isBehind = header.Height < t.capacity.commit.Height-maxHeightLag
+	view.isBehind, view.isOwnerGone = header.Height < t.capacity.commit.Height-maxHeightLag, false
 	t.capacity.observedBytes += byteCount
 	return nil
 }

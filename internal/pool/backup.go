@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// backupDirectoryName holds the backups that this node has confirmed to other origins.
-	backupDirectoryName = "stream-backups"
+	// BackupDirectoryName holds the backups that this node has confirmed to other origins.
+	BackupDirectoryName = "stream-backups"
 	// originOverheadBytes is what an origin adds to the usage of a backupStore.
 	originOverheadBytes = 1 << 10
 )
@@ -75,7 +75,7 @@ type backupStore struct {
 
 func openBackupStore(options *Options) (*backupStore, error) {
 	s := &backupStore{origins: map[originLabel]*originBackup{}, maxBytes: memoryFactor * options.MaxBytes}
-	path := options.FS.PathJoin(options.DataDirectory, backupDirectoryName)
+	path := options.FS.PathJoin(options.DataDirectory, BackupDirectoryName)
 	s.log = streamlog.New(options.FS, path, &s.mutex)
 	records, ignoredBytes, err := s.log.Load()
 	if err != nil {

@@ -33,7 +33,8 @@ func (l *laneLink) StoreBackup(request lane.BackupRequest, finish func(streamlog
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.backupBytes <= maxQueuedBackupBytes {
-		l.backupRequests, l.backupBytes = append(l.backupRequests, queuedBackup{request, finish}), l.backupBytes+originOverheadBytes
+		l.backupRequests = append(l.backupRequests, queuedBackup{request, finish})
+		l.backupBytes += originOverheadBytes
 		for _, record := range request.Records {
 			l.backupBytes += computeRecordBytes(record.Transaction)
 		}

@@ -211,7 +211,8 @@ func openNode(t testing.TB, options Options) *testNode {
 
 func openNodeOnHost(t testing.TB, options Options, host *p2p.Host) *testNode {
 	incarnation := incarnationCount.Add(1)
-	node := &testNode{t: t, options: options, lanes: &testLanes{origin: stream.NewOrigin(incarnation), incarnation: incarnation}}
+	lanes := &testLanes{origin: stream.NewOrigin(incarnation), incarnation: incarnation}
+	node := &testNode{t: t, options: options, lanes: lanes}
 	options.IsCurrent = func() bool { return !node.isBehind.Load() }
 	var err error
 	node.Pool, err = Open(options, Network{
@@ -383,9 +384,9 @@ func (n *testNode) commitBlock(texts ...string) {
 	state := newState(height)
 	state.Params.MaxBlockBytes = cmp.Or(n.maxBlockBytes, state.Params.MaxBlockBytes)
 	if n.maxGas != 0 {
-		update := &cmtproto.ConsensusParams{Block: &cmtproto.BlockParams{MaxBytes: state.Params.MaxBlockBytes, MaxGas: n.maxGas}}
+		limits := &cmtproto.BlockParams{MaxBytes: state.Params.MaxBlockBytes, MaxGas: n.maxGas}
 		var err error
-		state.Params, err = state.Params.ApplyUpdate(update, chain.RulesV5, height)
+		state.Params, err = state.Params.ApplyUpdate(&cmtproto.ConsensusParams{Block: limits}, chain.RulesV5, height)
 		require.NoError(n.t, err)
 	}
 	n.Update(state, block)

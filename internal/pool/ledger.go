@@ -174,7 +174,8 @@ func (l *ledger) needsLane(known *item) bool {
 func (l *ledger) markLocal(marked *item, record *localRecord) {
 	record.isSuspended = true
 	marked.local, l.localItems = record, append(l.localItems, marked)
-	l.link.changeBackup(streamlog.Record{Key: record.logKey, Height: record.checkedHeight, Transaction: marked.transaction}, false)
+	backup := streamlog.Record{Key: record.logKey, Height: record.checkedHeight, Transaction: marked.transaction}
+	l.link.changeBackup(backup, false)
 	l.localUsage.addItem(marked, 1)
 	l.suspendedCount++
 }

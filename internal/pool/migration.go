@@ -20,8 +20,8 @@ import (
 // LogDirectoryName is the directory of the log, within the data directory.
 const LogDirectoryName = "stream"
 
-// Release 0.3.0 kept pending transactions in one file, with a SavedBatch in each frame. Now the file has one empty batch
-// with currentFileVersion. Releases 0.3.0 and 0.4.0, which would overlook pending transactions, refuse that.
+// Release 0.3.0 kept pending transactions in one file, with a SavedBatch in each frame. Now the file has one empty
+// batch with currentFileVersion. Releases 0.3.0 and 0.4.0, which would overlook pending transactions, refuse that.
 const (
 	releasedFileName    = "mempool"
 	releasedFileVersion = 1

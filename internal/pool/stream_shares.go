@@ -55,7 +55,9 @@ type streamShares struct {
 // followsHeldItem reports whether one of next's streams has ended. A known stream replaces the unknown one.
 func (s *streamShares) followsHeldItem(next *item) bool {
 	return s != nil && (s.isClosed || s.isEnded[next.getShareStream()] || next.local != nil && s.isEnded[localStream] ||
-		slices.ContainsFunc(next.streams, func(stream uint64) bool { return stream != unbatchedStream[0] && s.isEnded[stream] }))
+		slices.ContainsFunc(next.streams, func(stream uint64) bool {
+			return stream != unbatchedStream[0] && s.isEnded[stream]
+		}))
 }
 
 // holdItem ends all streams of held, unless the application has refused it.
@@ -125,7 +127,7 @@ func (s *streamPool) computeShares() *streamShares {
 	return nil
 }
 
-// limitStreams takes the first item of each stream to limit. Those that exceed share take turns with their joint shares.
+// limitStreams takes the first item of each stream to limit. Those above share take turns with their joint shares.
 func (s *streamPool) limitStreams(heads []*item, share float64, streamCount int) *streamShares {
 	shares := &streamShares{remainingCosts: map[uint64]float64{}, isEnded: map[uint64]bool{}}
 	var oversized []*item

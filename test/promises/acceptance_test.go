@@ -16,7 +16,6 @@ import (
 // memoBytes makes blocks large.
 const memoBytes = 8000
 
-// One node fails at a time, because the mempool promises nothing if a disk is lost while all other nodes crash.
 func TestAcceptedTransfersCommitWithoutResend(t *testing.T) {
 	t.Parallel()
 	run := startRun(t)

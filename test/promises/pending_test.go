@@ -18,6 +18,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/testnet/homes"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
@@ -225,7 +226,9 @@ func TestOriginsDiskOutlastsTheCrashOfEveryHolder(t *testing.T) {
 	})
 	restartOrigin := run.applyFault(scenario.Kill, "node:1")
 	require.Equal(t, 1, run.countPending(run.nodes[1]))
-	run.applyFault(scenario.Kill, "node:2")()
+	restartHolder := run.applyFault(scenario.Kill, "node:2")
+	run.removeLog("node:2", pool.BackupDirectoryName)
+	restartHolder()
 	require.Zero(t, run.countPending(run.nodes[1]), "the origin's disk must have the last copy")
 	restartOrigin()
 	for _, signer := range signers {

@@ -18,6 +18,28 @@ import (
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
+// removeLog takes stopped nodes.
+func (run *run) removeLog(selector, directoryName string) {
+	members, err := run.network.SelectMembers([]string{selector})
+	require.NoError(run.t, err)
+	for _, member := range members {
+		require.NoError(run.t, os.RemoveAll(filepath.Join(member.Home, "data", directoryName)))
+	}
+}
+
+// The nonce gap keeps the transfer pending.
+func TestBackupOutlastsTheOriginsDiskAndACrashOfEveryNode(t *testing.T) {
+	t.Parallel()
+	run := startIdleRun(t, 2, 200, nil)
+	waiting := run.signTransfer(0, 1)
+	run.submitUntilAccepted(run.nodes[0], waiting)
+	restart := run.applyFault(scenario.Kill, "node:1-2")
+	run.removeLog("node:1", pool.LogDirectoryName)
+	restart()
+	run.submitUntilAccepted(run.nodes[1], run.signTransfer(0, 0))
+	run.requireCommitted(run.nodes[1], waiting)
+}
+
 // The holder's signer is paused, so it proposes nothing.
 func TestFollowersCopyOutlastsTheOriginsDiskAndEveryProposer(t *testing.T) {
 	t.Parallel()
@@ -34,9 +56,7 @@ func TestFollowersCopyOutlastsTheOriginsDiskAndEveryProposer(t *testing.T) {
 		return member.Role == layout.RoleOutsiderSigner && member.Validator == 4
 	})[0].Supervised.Pause()
 	restartOrigin := run.applyFault(scenario.Kill, "node:1")
-	origins, err := run.network.SelectMembers([]string{"node:1"})
-	require.NoError(t, err)
-	require.NoError(t, os.RemoveAll(filepath.Join(origins[0].Home, "data", pool.LogDirectoryName)))
+	run.removeLog("node:1", pool.LogDirectoryName)
 	time.Sleep(tree.JoinPeriod + time.Second) // The restarted nodes would otherwise get the original batch.
 	restartOrigin()
 	restartOthers()

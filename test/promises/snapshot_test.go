@@ -45,11 +45,8 @@ func (run *run) pruneAndRestartPeers() {
 
 func (run *run) killPeersAndRemoveTheirPools() (restart func()) {
 	restart = run.applyFault(scenario.Kill, "node:2-4")
-	peers, err := run.network.SelectMembers([]string{"node:2-4"})
-	require.NoError(run.t, err)
-	for _, peer := range peers {
-		require.NoError(run.t, os.RemoveAll(filepath.Join(peer.Home, "data", "stream")))
-	}
+	run.removeLog("node:2-4", pool.LogDirectoryName)
+	run.removeLog("node:2-4", pool.BackupDirectoryName)
 	return restart
 }
 

@@ -102,7 +102,8 @@ func decodeChanges(body []byte) (decoded changes, err error) {
 			if size > uint64(len(remainder)) {
 				return changes{}, errUnknownFormat
 			}
-			decoded.added = append(decoded.added, Record{key, height, append([]byte{}, remainder[:size]...)})
+			transaction := append([]byte{}, remainder[:size]...)
+			decoded.added = append(decoded.added, Record{Key: key, Height: height, Transaction: transaction})
 			remainder = remainder[size:]
 		}
 	case kindProgress:

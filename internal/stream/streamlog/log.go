@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 const (
@@ -21,16 +23,12 @@ const (
 	recordOverheadBytes = 32
 )
 
-// Key identifies a record. Keys start at 1, and rise in the order of Add, also across restarts.
-type Key uint64
-
-// Record is a pending transaction.
-type Record struct {
-	Key Key
-	// No block up to Height holds the transaction.
-	Height      int64
-	Transaction []byte
-}
+type (
+	// Key rises in the order of Add, also across restarts.
+	Key = stream.Key
+	// Record is an element of a Log.
+	Record = stream.Record
+)
 
 // Log is a set of records. Add, Remove, SetHeight, StartCommit and GetError require the caller's lock, and do no I/O.
 //
@@ -77,13 +75,15 @@ func (c *Commit) Wait(ctx context.Context) error {
 func New(fileSystem vfs.FS, directory string, lock sync.Locker) *Log {
 	return &Log{
 		lock: lock, records: map[Key]Record{},
-		files: segmentFiles{fileSystem: fileSystem, directory: directory, targetBytes: targetSegmentBytes, salt: rand.Uint32()},
+		files: segmentFiles{
+			fileSystem: fileSystem, directory: directory, targetBytes: targetSegmentBytes, salt: rand.Uint32(),
+		},
 	}
 }
 
 // Add appends a transaction that no block up to height holds. It must never be modified.
 func (l *Log) Add(transaction []byte, height int64) Key {
-	l.insertRecord(Record{l.lastKey + 1, height, transaction})
+	l.insertRecord(Record{Key: l.lastKey + 1, Height: height, Transaction: transaction})
 	l.addedKeys = append(l.addedKeys, l.lastKey)
 	l.height = min(l.height, height)
 	return l.lastKey

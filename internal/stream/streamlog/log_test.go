@@ -189,7 +189,9 @@ func TestDamageHidesNoLaterRecordAndRaisesNoHeight(t *testing.T) {
 	content[damagedOffset] ^= 1
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	_, records := openLog(t, vfs.Default, log.files.directory)
-	require.Equal(t, []Record{{1, 4, []byte("committed")}, {2, 9, []byte("pending")}}, records)
+	require.Equal(t, []Record{
+		{Key: 1, Height: 4, Transaction: []byte("committed")}, {Key: 2, Height: 9, Transaction: []byte("pending")},
+	}, records)
 
 	unknownFrame := AppendFrame(nil, bytes.Repeat([]byte{kindProgress + 1}, 2), log.files.salt)
 	require.NoError(t, os.WriteFile(path, unknownFrame, 0o600))
@@ -227,11 +229,11 @@ func TestDamageLosesOnlyItsOwnFrames(t *testing.T) {
 }
 
 func TestSegmentWithoutSaltOpens(t *testing.T) {
-	directory, expected := t.TempDir(), []Record{{1, 4, []byte("released")}}
+	directory, expected := t.TempDir(), []Record{{Key: 1, Height: 4, Transaction: []byte("released")}}
 	require.NoError(t, os.WriteFile(directory+"/000000000007.log", changes{added: expected}.encode(0), 0o600))
 	log, _ := openLog(t, vfs.Default, directory)
 	require.NoError(t, commitChanges(t, log, func() { log.Add([]byte("new"), 4) }))
 	require.NoError(t, log.Close())
 	_, records := openLog(t, vfs.Default, directory)
-	require.Equal(t, append(expected, Record{2, 4, []byte("new")}), records)
+	require.Equal(t, append(expected, Record{Key: 2, Height: 4, Transaction: []byte("new")}), records)
 }
