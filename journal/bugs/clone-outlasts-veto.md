@@ -22,6 +22,8 @@
 The simulator had missed them because its only profile with such clones had no restart, cut or command, and its vetoes nearly always preceded the halt proof. `planned-halt` has those faults, delays and loses
 vetoes, and checks that no two disjoint majorities stay unfenced.
 
+Its first version failed seed 110805 of 4,000 with the fix. It had cut a single replica from its node while rounds passed, which is the [open case](../decisions/round-windows.md) of a veto that cannot arrive. Such cuts now end before the rounds.
+
 The same change closes what that model had only read: a former cluster whose first replica is down, a target that its source has declared dead, a node that reaches one replica of the original, an evicted memory snapshot
 that a restart readmitted, and attestations that outlived the removal of a fenced key.
 

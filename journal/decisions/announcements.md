@@ -35,6 +35,7 @@ incarnation, which no earlier process can, and the peer only carries that proof.
 - A suspended target announced itself, was vetoed by its restored source, and then needed two statements. It cannot sign, so it no longer announces.
 - A vetoed replica showed each new nonce to its original, which vetoed it again twice a second. With logged vetoes that was a write each time.
 - With their flood restored from 200 to 500 messages, two tests of `internal/routing` showed that a node's own broadcasts could get it disconnected, and so stop its vetoes. It now drops the excess itself.
+- A late veto of a continuous member stayed in its log, and would have blocked a restart in any later halt. It now ends with the next height.
 - The stored veto was first reported before the log line of the start, where nobody looks. It now follows the first verified height.
 
 ## Costs

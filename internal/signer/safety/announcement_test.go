@@ -161,6 +161,7 @@ func TestVetoOutlastsHandover(t *testing.T) {
 	claim := f.newClaim(2, ownCluster, runningMembers)
 	f.applyEvent(f.newHandover(claim, protocol.Retirement{State: protocol.StateContinuous, Member: true, Height: 3}))
 	f.applyEvent(f.newStorageProof(claim, 0))
+	f.proveHeight()
 	require.True(t, f.IsVetoed())
 }
 
@@ -175,6 +176,17 @@ func TestNodeCloneSparesContinuousMember(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	f.applyEvent(safety.NodeCloneReported{})
 	require.False(t, f.IsVetoed())
+}
+
+func TestLateVetoOfContinuousMemberEndsWithNextHeight(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	veto := protocol.Veto{Nonce: f.GetRequester().Nonce}
+	veto.Signature = signAs("a", veto.SignBytes(f.key))
+	f.applyEvent(safety.VetoReceived{Veto: veto})
+	require.True(t, f.IsVetoed())
+	f.commitBlock()
+	f.restartProcess(nil)
+	require.True(t, f.describeLatest().Listed)
 }
 
 func TestVetoEndsOnceKeyHasLeftCluster(t *testing.T) {
@@ -241,4 +253,25 @@ func TestRemovedKeyDiscardsItsAttestations(t *testing.T) {
 	f.applyEvent(safety.Fenced{Reason: "the key was removed"})
 	f.applyEvent(haltProof)
 	require.False(t, f.describeLatest().Member)
+}
+
+func TestPeerProofLowersNoRegistration(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	clone := f.newJoin(1)
+	clone.Incarnations[1].Counter++
+	f.applyEvent(clone)
+	expected := f.ToProto().Registrations
+	f.restartProcess(nil)
+	f.applyEvent(f.newReply(1))
+	f.applyEvent(f.newReply(2))
+	require.True(t, f.describeLatest().Member)
+	require.Equal(t, expected, f.ToProto().Registrations)
+}
+
+func TestUnclaimedMemberIsNoSourceOfHandover(t *testing.T) {
+	f := newFixture(t)
+	f.applyEvent(newConfirmation(ownCluster, 0))
+	f.applyEvent(f.newHaltProof())
+	require.True(t, f.describeLatest().Member)
+	require.False(t, f.MustVeto(protocol.Announcement{ClusterTag: protocol.GetTag(otherCluster), RetiredIndexes: 1}))
 }

@@ -170,10 +170,13 @@ func (k *KeyState) obeyVeto() {
 	}
 }
 
-// expireVeto ends a veto once the chain shows that the key has left the cluster, so that it can return.
+// expireVeto ends a veto once the claim in force proves this process's custody, or shows that the key has left the
+// cluster. It would otherwise block a restart in a later halt, or the key's return.
 func (k *KeyState) expireVeto() {
-	hasLeft := k.IsForeign(k.getCurrentGroup()) && k.IsForeign(k.latest) && k.statements.takeOver == nil
-	if k.isVetoed && hasLeft && k.migration.Handover == nil && k.provenHeight >= k.GetHighWaterMark().Height {
+	current := k.getCurrentGroup()
+	hasLeft := k.IsForeign(current) && k.IsForeign(k.latest) && k.statements.takeOver == nil &&
+		k.provenHeight >= k.GetHighWaterMark().Height
+	if k.isVetoed && (hasLeft || current.IsMember() && !k.isProvisional(current)) {
 		k.isVetoed = false
 		k.save()
 	}

@@ -23,8 +23,8 @@ type plannedHalt struct {
 	imageNodes []*nodeProcess
 	// second is the target of a migration or a recovery, or nil.
 	second *cluster
-	// cutEnds end the cuts that may not outlast the faults.
-	cutEnds []func()
+	// cutEnds end the cuts that may not outlast the faults, and nodeCutEnds those that may not outlast the first check.
+	cutEnds, nodeCutEnds []func()
 }
 
 // plannedHaltFaults are the families of a run. The last has every kind.
@@ -76,17 +76,25 @@ func (w *world) runPlannedHaltWith(familyIndex int) {
 		w.runFor(w.drawDuration(0, w.drawMilliseconds(500, 3000, 8000)))
 	}
 	w.maxVetoDelay, w.vetoLossPercent = 0, 0
-	for _, endCut := range halt.cutEnds {
+	halt.requireOneSigner(halt.cutEnds)
+	// A replica without a node vetoes nothing, so no round may pass before its node is back.
+	if len(halt.nodeCutEnds) > 0 {
+		halt.requireOneSigner(halt.nodeCutEnds)
+	}
+	halt.runRounds()
+}
+
+func (h *plannedHalt) requireOneSigner(cutEnds []func()) {
+	for _, endCut := range cutEnds {
 		endCut()
 	}
 	// A clone can get its halt proof at any time, and is unfenced until its veto arrives.
-	w.runFor(2 * vetoTimeout)
-	for _, validator := range halt.original.validators {
-		if !w.runUntil(vetoTimeout, func() bool { return w.findDisjointMajorities(validator) == "" }) {
-			w.failf(failureTwoSigners, "%s can both sign for %s", w.findDisjointMajorities(validator), validator.name)
+	h.runFor(2 * vetoTimeout)
+	for _, validator := range h.original.validators {
+		if !h.runUntil(vetoTimeout, func() bool { return h.findDisjointMajorities(validator) == "" }) {
+			h.failf(failureTwoSigners, "%s can both sign for %s", h.findDisjointMajorities(validator), validator.name)
 		}
 	}
-	halt.runRounds()
 }
 
 // runRounds lets rounds pass without a block, and then ends the halt.
@@ -230,7 +238,9 @@ func (h *plannedHalt) splitSites() {
 
 func (h *plannedHalt) cutNodeFromReplica() {
 	node := drawElement(h.scheduler, h.original.validators[0].nodes)
-	h.addPartition([]*host{&node.host}, []*host{&drawElement(h.scheduler, node.routes).host})
+	replica := drawElement(h.scheduler, node.routes)
+	h.tracef("network", "cuts %s <-> %s", node.name, replica.name)
+	h.nodeCutEnds = append(h.nodeCutEnds, h.addPartition([]*host{&node.host}, []*host{&replica.host}))
 }
 
 // replaceReplicaKey is `signer replace` on the same machine.
