@@ -2,6 +2,7 @@ package extension_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,11 @@ type line struct {
 }
 
 func newLine(t *testing.T, nodeCount int, enableHeight int64) *line {
-	l := &line{Network: meshtest.NewNetwork(1), Chain: chaintest.NewChain(1, 1, 1, 1)}
+	return newLineWithValidators(t, nodeCount, enableHeight, 4)
+}
+
+func newLineWithValidators(t *testing.T, nodeCount int, enableHeight int64, validatorCount int) *line {
+	l := &line{Network: meshtest.NewNetwork(1), Chain: chaintest.NewChain(slices.Repeat([]int64{1}, validatorCount)...)}
 	params := cmttypes.DefaultConsensusParams()
 	params.ABCI.VoteExtensionsEnableHeight = enableHeight
 	require.NoError(t, l.Genesis.SetConsensusParams(*params))
@@ -84,6 +89,20 @@ func TestFloodDeliversLargestExtensionsAndOneOfEachKey(t *testing.T) {
 	require.EqualValues(t, "primary", l.nodes[1].listExtensions(0)[3].Data)
 	require.EqualValues(t, "standby", l.nodes[3].listExtensions(0)[3].Data)
 	require.Empty(t, l.Closures)
+}
+
+func TestFloodDeliversLargestExtensionOfManyKeysWithoutRepair(t *testing.T) {
+	const keyCount = 100
+	l := newLineWithValidators(t, 3, 1, keyCount)
+	indexes := make([]int, keyCount)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	group := l.signGroup(0, bytes.Repeat([]byte{1}, chain.MaxExtensionBytes), indexes...)
+	l.nodes[0].publishGroup(group)
+	l.Run(time.Second)
+	require.Len(t, l.nodes[2].listExtensions(0), keyCount)
+	require.Equal(t, group.Extensions[keyCount-1], l.nodes[2].listExtensions(0)[keyCount-1])
 }
 
 func TestRepairDeliversDecidedRoundThatNodeHadIgnored(t *testing.T) {
