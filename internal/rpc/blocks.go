@@ -160,32 +160,39 @@ func (s *Server) listBlockMetas(_ *jsonrpc.Call, params heightRangeParams) (*cor
 	result := &coretypes.ResultBlockchainInfo{LastHeight: s.getLatestHeight()}
 	maxHeight := min(cmp.Or(int64(params.MaxHeight), result.LastHeight), result.LastHeight)
 	minHeight := max(int64(params.MinHeight), 1, maxHeight-maxBlockMetas+1)
-	if earlier, err := s.listEarlierMetas(minHeight, maxHeight); err != nil || len(earlier) > 0 {
-		result.BlockMetas = earlier
-		return result, err
-	}
-	if minHeight = max(minHeight, s.backend.Store.Base()); minHeight > maxHeight {
-		return nil, fmt.Errorf("min height %d can't be greater than max height %d", minHeight, maxHeight)
-	}
 	for height := maxHeight; height >= minHeight; height-- {
-		meta, err := s.blocks.loadMeta(height)
-		if errors.Is(err, store.ErrPruned) && height < maxHeight {
+		meta, err := s.loadListedMeta(height)
+		if errors.Is(err, store.ErrPruned) {
 			break
 		}
 		if err != nil {
 			return nil, err
 		}
-		result.BlockMetas = append(
-			result.BlockMetas,
-			&cmttypes.BlockMeta{
-				BlockID:   meta.ID.ToComet(),
-				BlockSize: meta.Size,
-				Header:    meta.Header,
-				NumTxs:    meta.TransactionCount,
-			},
-		)
+		result.BlockMetas = append(result.BlockMetas, meta)
+	}
+	if len(result.BlockMetas) == 0 {
+		return nil, fmt.Errorf("min height %d can't be greater than max height %d",
+			max(minHeight, s.backend.Store.Base()), maxHeight)
 	}
 	return result, nil
+}
+
+func (s *Server) loadListedMeta(height int64) (*cmttypes.BlockMeta, error) {
+	switch earlier, err := s.loadEarlierHeader(new(jsonrpc.Integer(height))); {
+	case err != nil:
+		return nil, err
+	case earlier != nil:
+		return earlier.Meta, nil
+	case height < s.backend.Store.Base(): // The cache may still have it.
+		return nil, store.ErrPruned
+	}
+	meta, err := s.blocks.loadMeta(height)
+	if err != nil {
+		return nil, err
+	}
+	return &cmttypes.BlockMeta{
+		BlockID: meta.ID.ToComet(), BlockSize: meta.Size, Header: meta.Header, NumTxs: meta.TransactionCount,
+	}, nil
 }
 
 func (s *Server) getCompactBlock(call *jsonrpc.Call, params compactBlockParams) (*rpcclient.CompactBlock, error) {

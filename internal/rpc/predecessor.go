@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io/fs"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/haltsafe/haltsafe/internal/predecessor"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
@@ -22,16 +20,4 @@ func (s *Server) loadEarlierHeader(height *jsonrpc.Integer) (*predecessor.Header
 		return nil, nil
 	}
 	return header, err
-}
-
-// listEarlierMetas returns those from maxHeight down to minHeight, until loadEarlierHeader has none.
-func (s *Server) listEarlierMetas(minHeight, maxHeight int64) (metas []*cmttypes.BlockMeta, err error) {
-	for height := maxHeight; height >= minHeight; height-- {
-		header, err := s.loadEarlierHeader(new(jsonrpc.Integer(height)))
-		if header == nil || err != nil {
-			return metas, err
-		}
-		metas = append(metas, header.Meta)
-	}
-	return metas, nil
 }

@@ -28,4 +28,10 @@ func TestEarlierHeadersAreServedAsByTheFormerChain(t *testing.T) {
 		_, actual := node.sendRequest(path, "")
 		require.Equal(t, expected, actual)
 	}
+
+	node.commitEmptyBlocks(2)
+	require.NoError(t, node.store.Prune(genesis.InitialHeight))
+	listed, err := node.comet.BlockchainInfo(t.Context(), 1, 6)
+	require.NoError(t, err)
+	require.Len(t, listed.BlockMetas, 5, "heights 2 to 4 are the former chain's")
 }
