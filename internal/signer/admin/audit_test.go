@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,12 +65,13 @@ func TestChangeThatAnotherProcessDeliversIsAudited(t *testing.T) {
 	c.restoreLinks()
 
 	next := c.openHome(c.join(DirectoryName))
-	_, err = next.CheckStop(t.Context(), StopSpec{Replicas: []string{"w"}}, 0)
-	require.ErrorContains(t, err, "`revoke node` that no replica has received")
+	_, checkErr := next.CheckStop(t.Context(), StopSpec{Replicas: []string{"w"}}, 0)
+	require.ErrorContains(t, checkErr, "`revoke node` that no replica has received")
 	require.NoError(t, c.checkAccess(credential, "a"))
 
 	require.NoError(t, next.waitForMajority(t.Context()))
 	require.NoError(t, next.checkNothingIsUndelivered())
+	revoker.RecordOutcome(t.Context(), err)
 	var details string
 	require.NoError(t, next.ExportAudit(t.Context(), &AuditCursor{}, func(entry journal.AuditEntry) error {
 		if entry.Command != nil {
@@ -78,4 +80,5 @@ func TestChangeThatAnotherProcessDeliversIsAudited(t *testing.T) {
 		return nil
 	}))
 	require.Regexp(t, "started: revoke node.*failed: revoke node: the change is stored", details)
+	require.LessOrEqual(t, strings.Count(details, "failed: revoke node"), len(testReplicaNames))
 }

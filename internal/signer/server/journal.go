@@ -169,19 +169,27 @@ func redactPasswords(text string) string {
 	return strings.Join(registry.RedactArguments(strings.Fields(text)), " ")
 }
 
+// recordedInvocation identifies one of the two entries of a command.
+type recordedInvocation struct {
+	control.Invocation
+	hasOutcome bool
+}
+
 // recordInvocation makes a command durable in the journal before its first request takes effect. outcome is nil in
 // all requests but the last.
 func (s *server) recordInvocation(
 	ctx context.Context, sender pki.Subject, invocation control.Invocation, outcome *control.Outcome,
 ) {
-	const maxConcurrentInvocationCount = 16
+	const maxRecentEntryCount = 32
+	// A home that cannot delete its unrecorded commands repeats both of their entries.
+	entry := recordedInvocation{invocation, outcome != nil}
 	s.mutex.Lock()
-	isNew := invocation.CommandLine != "" && !slices.Contains(s.invocations, invocation)
+	isNew := invocation.CommandLine != "" && !slices.Contains(s.invocations, entry)
 	if isNew {
-		s.invocations = append(s.invocations[max(0, len(s.invocations)-maxConcurrentInvocationCount):], invocation)
+		s.invocations = append(s.invocations[max(0, len(s.invocations)-maxRecentEntryCount):], entry)
 	}
 	s.mutex.Unlock()
-	if !isNew && outcome == nil {
+	if !isNew {
 		return
 	}
 	event := journal.Event{Kind: journal.KindCommand, Invocation: invocation.ID, Administrator: sender.Name}
