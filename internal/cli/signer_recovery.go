@@ -64,6 +64,8 @@ func newSignerRecoverCommand() *cobra.Command {
 	var options admin.MigrateOptions
 	command.Flags().BoolVar(&options.HasNoOtherSigner, "no-other-signer", false,
 		"state that no signer has the named keys any more, if they were exported or this home cannot see their removal")
+	command.Flags().BoolVar(&options.WasNeverReset, "never-reset", false,
+		"state that the keys' chain ID has had only one genesis, if this home predates the first pin")
 	setKeyMoveAction(command, &options, admin.PrepareRecovery, admin.RecoverKeys)
 	return command
 }

@@ -49,6 +49,8 @@ func newSignerResumeCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&spec.Keys, "key", nil, "only this key; may be repeated (default: all of the chain)")
 	command.Flags().BoolVar(&spec.TrustRPC, "trust-rpc", false,
 		"trust the validators that the RPC shows now, when they do not follow from those that the cluster knows")
+	command.Flags().BoolVar(&spec.WasNeverReset, "never-reset", false,
+		"state that the chain has never restarted at lower heights under its ID, if the status asks for that")
 	command.Flags().Func("height", "`height` of the halted chain's last block, or 0 for none", func(text string) error {
 		height, err := strconv.ParseInt(text, 10, 64)
 		spec.Height = &height

@@ -8,7 +8,7 @@
 **Cause:** `supersedeRecoveryRecords` raised the key's revision by two, although nothing had arrived.
 
 **Fix:** It skips an activated key whose lease an RPC confirms, if the source's home records the move. Any other repetition looks like a
-return, and still [needs a new backup](../../test/known/stock_recovery_from_older_backup.py).
+return, and needed a new backup until [a later fix](recovery-from-older-backup.md).
 
 **Test:** `test/stock` `TestReturnToFormerCluster/RepetitionKeepsRevision`.
 

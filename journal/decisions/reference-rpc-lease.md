@@ -12,3 +12,5 @@ blocks, need the command.
 The reproduction passed three of five runs on the faulty code. It was not kept, but that code shows a race. It refused the grant if any
 RPC showed a vote above the cluster's mark. So the fault needed a last commit without the key, and an inspection before the new holder's
 first prevote. `TestMockChain`'s `ReferenceGrantsNoLeaseOfSuccessor` fixes both conditions, and fails in every run with the former rule.
+
+**Later:** The grant [was deleted](../bugs/reference-rpc-resumes-clone.md), with its tests, because a clone has the same logs.

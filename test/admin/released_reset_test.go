@@ -139,7 +139,7 @@ func TestHomeWithResetKeepsStatedHeight(t *testing.T) {
 	d.pinOnReleasedReplica("genesis.json")
 	d.Run("$RELEASED signer backup --home main/a --output a.backup")
 	d.pinOnReleasedReplica("genesis.json --former-height 5000")
-	d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare", "may have changed the genesis")
+	d.requireFailure(recoverFromAdmin+"$NEW_ADMIN --prepare validator", "may have changed the genesis")
 	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis genesis.json --latest-homes", "start the replicas")
 	requireClosedHeights := func() {
 		d.start("main/a", "outsider", "primary")

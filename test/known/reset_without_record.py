@@ -1,17 +1,21 @@
 # Expected failure (race): [1-9]\d* slots were signed twice
-"""Others reuse the ID of a chain, and a key is recovered from an admin home that predates every pin.
+"""Others reuse the ID of a chain, and a key is imported from its file with --no-history.
 
-Nothing then shows the former chain, and the key signs its heights again. CONTROL=1 recovers from the current admin home, which is refused.
+Nothing then shows the former chain, and the key signs its heights again. CONTROL=1 imports the exported record, which is refused.
 """
 from harness.native import *
 
 
 def check_mark():
-    main, other = Cluster("main", ["validator"]), Cluster("other", ["first"], 1)
+    main, other = Cluster("main"), Cluster("other", ["first"], 1)
     successor, spare = Cluster("successor", ["second"], 1), Cluster("spare", operator="main")
-    run_shell("cp -a main/admin backup")
+    run_shell(f"{BIN_DIRECTORY}/cometbft init --home key")
+    import_arguments = ["key", "import", "validator", "--chain-id", CHAIN_ID, "--key-file", "key/config/priv_validator_key.json"]
+    main.run_admin(*import_arguments, "--format", "cometbft", "--no-history")
+    main.public_keys["validator"] = json.loads(Path(import_arguments[-1]).read_text())["pub_key"]["value"]
     network = Network([main, other], {"validator": 10, "first": 90}, parameters={"block_interval_ms": 200})
     network.start_chain(height=80)
+    main.run_admin("key", "export", "validator", "--format", "haltsafe", "--state-file", "record.json")
     stop_services(network.list_nodes() + main.replicas, signal.SIGTERM)
     genesis = Path("genesis.json")
     genesis.write_text(genesis.read_text().replace(other.public_keys["first"], successor.public_keys["second"])
@@ -23,12 +27,12 @@ def check_mark():
     shutil.copy("genesis.json", "validator/config/genesis.json")
     network.add_node("second", successor, "second")
     network.start_chain(height=4)
-    if not IS_CONTROL:
-        run_shell("rm -r main/admin && mv backup main/admin")
-    result = main.run_admin("signer", "recover", "--to", spare.admin_home, "--prepare", check=False)
+    history_flags = ["haltsafe", "--state-file", "record.json"] if IS_CONTROL else ["cometbft", "--no-history"]
+    result = spare.run_admin(*import_arguments, "--format", *history_flags, check=False)
     if result.returncode == 0:
         spare.run_admin("signer", "credential", "issue", "validator", "--key", "validator", "--node-home", network.nodes["validator"].home)
-        result = main.run_admin("signer", "recover", "--to", spare.admin_home, "--timeout", "25s", check=False)
+        Path(network.nodes["validator"].home, "config/signers/main.toml").unlink()
+        network.wait_for_signatures(["validator"], 25)
     print_log(result.returncode, result.stdout, result.stderr)
     network.wait_for_blocks(8, 30)
     stop_services(network.list_services() + spare.replicas + successor.replicas, signal.SIGTERM)

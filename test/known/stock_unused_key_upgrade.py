@@ -19,7 +19,7 @@ def check_upgrade():
     if not wait_until(lambda: cluster.get_status()["keys"][0].get("moved"), 60):
         return True, "the key is not retired"
     cluster.run_admin(*import_arguments, "--no-history")
-    cluster.run_admin("signer", "resume", "--chain-id", CHAIN_ID)
+    cluster.run_admin("signer", "resume", "--chain-id", CHAIN_ID, "--never-reset")
     write_genesis([other, primary], {other.file_key: 90, public_key: 10})
     cluster.attach_node(primary, "a")
     other.start(uses_signer=False)

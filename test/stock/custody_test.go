@@ -115,10 +115,6 @@ func coldStartDuringHalt(n *network) {
 		n.startReplicas(replicaNames...)
 		n.followStatus("the chain resumes although "+description, keys...)
 	}
-	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress, "--reference-rpc "+n.nodes[1].getRPCURL())
-	n.killReplicas(replicaNames...)
-	n.startReplicas(replicaNames...)
-	n.waitForSignatures("the reference RPC resumes the chain", keys...)
 	n.requireOneSignaturePerSlot()
 }
 

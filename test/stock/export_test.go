@@ -37,6 +37,7 @@ var exportTests = map[string]func(*mockNetwork){
 	"MigrationAndExportCarryVotesOfHeight": moveKeyWithinHeight,
 	"MigrationCompletesAttachment":         migrateToAttachedTarget,
 	"ResumeEndsMigrationToLostTarget":      resumeAfterLossOfTarget,
+	"StopHeightKeepsLaterChange":           moveStopHeight,
 	"UpgradeDropsStaleExport":              upgradeWithStaleExport,
 	"UpgradeKeepsIdleKeyThatHasReturned":   upgradeWithReturnedKey,
 	"UpgradeRetiresLogFromBeforeExport":    upgradeWithLogFromBeforeExport,
@@ -163,6 +164,29 @@ func resumeAfterLossOfTarget(n *mockNetwork) {
 	n.requireClaim()
 }
 
+func moveStopHeight(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	const stopScript = "haltsafe signer stop-height validator --home "
+	requireStop := func(expected string) {
+		n.t.Helper()
+		require.Equal(n.t, expected,
+			n.Run("jq -c '.stop_heights[] | del(.revision)' next/admin/config/registry.json"))
+	}
+	n.Run(stopScript + "cluster/admin --height 100 --lift; " + migrateScript + " --prepare")
+	requireStop(`{"height":100,"lifted":true}`)
+	n.Run(stopScript + "cluster/admin --height 200; " + migrateScript + " --prepare")
+	requireStop(`{"height":200}`)
+	n.Run(stopScript + "next/admin --height 300")
+	n.migrateKey()
+	requireStop(`{"height":300}`)
+	n.requireFailure(stopScript+"cluster/admin --height 400", `has left cluster "cluster"`)
+
+	n.killCluster("cluster")
+	n.Run(stopScript + "next/admin --lift; haltsafe signer recover --home cluster/admin --to next/admin --prepare")
+	requireStop(`{"height":300,"lifted":true}`)
+}
+
 func repeatMigrationAfterExport(n *mockNetwork) {
 	n.interruptMigration()
 	n.Run(exportScript + "next/admin")
@@ -188,7 +212,7 @@ func migrateToSigningTarget(n *mockNetwork) {
 	n.startCluster("next")
 	n.killReplicas(replicaNames...)
 	n.Run("haltsafe signer recover --home cluster/admin --to next/admin --prepare")
-	require.NoError(n.t, n.resumeKeys("next"))
+	require.NoError(n.t, n.resumeKeys("next", "--never-reset"))
 	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
 	n.requireClaim()
 	n.startReplicas(replicaNames...)

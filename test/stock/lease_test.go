@@ -3,6 +3,7 @@
 package stock
 
 import (
+	"net"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -28,9 +29,8 @@ var leaseTests = map[string]func(*mockNetwork){
 	"StopSurvivesRestart":                restartStoppedKey,
 	"LostClusterStopsWhenItReturns":      func(n *mockNetwork) { returnAfterRecovery(n, 1) },
 	"LostClusterStopsAfterLongAbsence":   func(n *mockNetwork) { returnAfterRecovery(n, 200) },
-	"ReferenceRenewsNoExpiredLease":      func(n *mockNetwork) { haltBesideReference(n, 12, "true") },
-	"ReferenceResumesNoRestoredLogs":     func(n *mockNetwork) { haltBesideReference(n, 0, copyLogsScript) },
-	"ReferenceGrantsNoLeaseOfSuccessor":  haltBesideSuccessor,
+	"ReferenceGrantsNoLease":             haltBesideReference,
+	"LaunchOnLostLogsIsRefused":          launchOnLostLogs,
 	"ResumeOnLostLogsIsRefused":          resumeOnLostLogs,
 	"UpgradeEndsOnlyStalePendingFloor":   upgradeWithPendingFloor,
 	"StandbyDoesNotPrevoteAgainstLock":   prevoteAgainstLock,
@@ -41,8 +41,6 @@ var leaseTests = map[string]func(*mockNetwork){
 	"LaterPolkaEndsLockAfterMigration":   prevoteAfterLaterPolka,
 	"KeyWithoutRPCRefusesDistantHeights": requestDistantHeight,
 }
-
-const copyLogsScript = "mv cluster/$r/data $r.data; cp -a $r.data cluster/$r/data"
 
 func expireLease(n *mockNetwork) {
 	n.startSigning()
@@ -216,21 +214,27 @@ func returnAfterRecovery(n *mockNetwork, absentCount int) {
 	n.requireNoPrecommit(20, 0)
 }
 
-// haltBesideReference waits for twice the inspections that a grant needs.
-func haltBesideReference(n *mockNetwork, absentCount int, restartScript string) {
+// haltBesideReference restarts the cluster with intact logs, as a clone of it would start beside the original.
+// Release 0.4.0 granted a lease after two inspections.
+func haltBesideReference(n *mockNetwork) {
 	n.startSigning()
-	n.addBlocks(absentCount)
-	n.restartCluster(restartScript)
+	n.restartCluster("true")
 	n.waitForInspections("--reference-rpc", 4)
 	require.Nil(n.t, n.requestPrevote())
+	n.resumeAtHeight("cluster")
+	n.node.waitForSignature(cmtproto.PrevoteType, 0, chain.BlockID{})
 }
 
-// haltBesideSuccessor has a migration's target, which keeps the tag, miss the last commit. No RPC shows its vote.
-func haltBesideSuccessor(n *mockNetwork) {
-	n.startSigning()
-	n.signElsewhere(n.requestPrevote().Timestamp, 1)
-	n.waitForInspections("--reference-rpc", 4)
-	require.Nil(n.t, n.requestPrevote())
+// launchOnLostLogs loses a prevote of the first height, which no RPC shows.
+func launchOnLostLogs(n *mockNetwork) {
+	n.createChain(n.generateKey("validator"), 0)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.waitForRegistry(`"height": 12`)
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, 1, 0, blockX))
+	n.loseLogs()
+	n.waitForRefusedResume("no majority of the logs is complete")
+	n.node.waitForSigner()
+	require.Nil(n.t, n.requestPrevote(), "the slot has a second signature")
 }
 
 // resumeOnLostLogs loses a prevote that no RPC shows.
@@ -299,9 +303,7 @@ func (p *probe) requireExemptionAfterReplay(round int32) {
 func prevoteAfterNodeRestart(n *mockNetwork) {
 	n.startSigning()
 	// The first RPC server stands for the node's peer port.
-	addPeerPort := strings.NewReplacer(`"network"`,
-		`"listen_addr":"`+strings.TrimPrefix(n.rpcURL, "http://")+`","network"`)
-	n.node = n.attachProbe("cluster", "a", "--rpc "+n.chain.StartServer(addPeerPort.Replace))
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.startRPCWithPeerPort(strings.TrimPrefix(n.rpcURL, "http://")))
 	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, blockX))
 	n.node.restartListener()
 	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, blockY), "the key has prevoted against its lock")
@@ -311,9 +313,29 @@ func prevoteAfterNodeRestart(n *mockNetwork) {
 		require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 1, blockY))
 		return strings.Contains(text, "the key prevotes its locked block")
 	})
-	// In a halt, the replica repeats the first connection's precommit every 5 s. That must not exempt the second.
-	time.Sleep(6 * time.Second)
+	// In a halt, the replica repeats the first connection's precommit. That must not exempt the second.
+	n.waitForRelayedPrecommit()
 	n.node.requireExemptionAfterReplay(2)
+}
+
+func (n *mockNetwork) startRPCWithPeerPort(peerAddress string) (url string) {
+	return n.chain.StartServer(strings.NewReplacer(`"network"`, `"listen_addr":"`+peerAddress+`","network"`).Replace)
+}
+
+// waitForRelayedPrecommit attaches a node that asks for nothing, so that only a relay dials its peer port.
+func (n *mockNetwork) waitForRelayedPrecommit() {
+	peerPort, err := net.Listen("tcp", n.GetHost(0)+":0")
+	require.NoError(n.t, err)
+	defer peerPort.Close()
+	var isDialed atomic.Bool
+	go func() {
+		if socket, err := peerPort.Accept(); err == nil {
+			isDialed.Store(true)
+			_ = socket.Close()
+		}
+	}()
+	n.attachValidator("cluster", "b", n.startProbe().address, "--rpc "+n.startRPCWithPeerPort(peerPort.Addr().String()))
+	shell.WaitUntil(n.t, "the replica has relayed the precommit", isDialed.Load)
 }
 
 func reconnectWithoutPeerPort(n *mockNetwork) {

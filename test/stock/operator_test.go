@@ -17,7 +17,7 @@ import (
 
 var (
 	publicKeyPattern     = regexp.MustCompile(`[A-Za-z0-9+/]{43}=`)
-	resumeCommandPattern = regexp.MustCompile(`signer resume --chain-id ` + chainID + `( --height \d+)?`)
+	resumeCommandPattern = regexp.MustCompile(`signer resume --chain-id ` + chainID + `( --height \d+| --never-reset)?`)
 )
 
 func (n *network) parseKey(output string) (key chain.PublicKey) {

@@ -187,6 +187,26 @@ func TestAbandonedLockYieldsToCommittedBlock(t *testing.T) {
 	require.NotContains(t, n.Run("cat state.json"), "signature")
 }
 
+func TestRepeatedExportChecksLockAgain(t *testing.T) {
+	t.Parallel()
+	n := newProxiedNetwork(t)
+	standby, _ := n.missPrecommit(1, requestRivalPrevote)
+	n.startProxy(0)
+	n.startProxy(2)
+	const script = "rm -f key.json state.json; " + exportScript + "cluster/admin"
+	require.Contains(t, n.Run(script+" --abandon-lock 5; cat state.json"), "signature")
+	n.requireFailure(script, "add --abandon-lock 5")
+
+	n.createChain(n.getClusterStatus("cluster").Keys[0].PublicKey, 5)
+	failingURL := n.chain.StartServer(func(string) string { return "invalid" })
+	n.attachValidator("cluster", "b", standby.address, "--rpc "+failingURL)
+	n.requireFailure(script+" --abandon-lock 5", "no RPC shows whether height 5 has a block")
+	n.attachValidator("cluster", "b", standby.address, "--rpc "+n.rpcURL)
+	for _, flag := range []string{"", " --abandon-lock 5"} {
+		require.NotContains(t, n.Run(script+flag+"; cat state.json"), "signature")
+	}
+}
+
 func TestPeerProofCompletesNoRefusedPrevote(t *testing.T) {
 	t.Parallel()
 	n := newProxiedNetwork(t)

@@ -26,6 +26,8 @@ var resumeTests = map[string]func(*mockNetwork){
 	"RecoveryToResetChainIsRefused":        recoverToResetChain,
 	"TrustRPCFollowsRelaunchAboveRoot":     relaunchAboveRoot,
 	"LaunchAboveRootNeedsTrustRPC":         launchAboveRoot,
+	"TrustRPCAllowsLaunchAboveRoot":        launchAboveRootWithLogs,
+	"FinalStateFileCompletesLostLogs":      importAfterLostLogs,
 	"ImportedMarkSurvivesLostLogs":         importMarkAboveChain,
 	"ResumeNamesSeveralAffectedKeys":       resumeSeveralKeys,
 	"ResumeNeedsVotesOfReference":          resumeBesideFailingReference,
@@ -56,7 +58,8 @@ func delayClaimAfterRecovery(n *mockNetwork) {
 	n.Run("haltsafe signer recover --home cluster/admin --to next/admin --prepare")
 	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
 	require.Zero(n.t, n.followChain(30), "the lost cluster's first lease has no end")
-	require.NoError(n.t, n.resumeKeys("next"))
+	require.ErrorContains(n.t, n.resumeKeys("next"), "add --never-reset")
+	require.NoError(n.t, n.resumeKeys("next", "--never-reset"))
 	n.requireClaim()
 }
 
@@ -143,14 +146,22 @@ func launchAboveRoot(n *mockNetwork) {
 		require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, signedHeight, 0, blockX), "a double vote")
 	}
 	n.waitForStatus(fmt.Sprint("relaunched at height ", signedHeight))
+}
 
-	n.chain = rpctest.NewChain(n.t, chainID, signedHeight+1, rpctest.NewSigner(90), rpctest.NewValidator(n.key, 10))
+// launchAboveRootWithLogs relaunches the chain above the key's last vote, and keeps the logs.
+func launchAboveRootWithLogs(n *mockNetwork) {
+	n.startSigning()
+	n.waitForRegistry(`"validators"`)
+	initialHeight := n.requestPrevote().Height + 1
+	n.restartCluster("true")
+	n.chain = rpctest.NewChain(n.t, chainID, initialHeight, rpctest.NewSigner(90), rpctest.NewValidator(n.key, 10))
 	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.chain.StartServer(nil))
+	n.waitForStatus(fmt.Sprint("relaunched at height ", initialHeight))
 	require.NoError(n.t, n.resumeKeys("cluster", "--trust-rpc"))
 	n.height = 0
 	n.resumeAtHeight("cluster")
 	n.node.waitForSigner()
-	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, signedHeight+1, 0, blockX))
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, initialHeight, 0, blockX))
 }
 
 // importMarkAboveChain has a state file from before a reset, so the trust root can only be a block of the new chain.
@@ -167,6 +178,21 @@ func importMarkAboveChain(n *mockNetwork) {
 	n.node.waitForSigner()
 	require.Zero(n.t, n.followChain(markHeight-20), "the key has signed these heights for the former chain")
 	n.requireClaim()
+}
+
+// importAfterLostLogs loses the logs after a resume, and lets a key file sign up to a later halt.
+func importAfterLostLogs(n *mockNetwork) {
+	n.startSigningWithKeyFile()
+	n.loseLogs()
+	n.Run(importStateScript)
+	n.waitForRefusedResume(lease.ErrLogsIncomplete.Error())
+
+	n.addBlocks(20)
+	n.waitForRefusedResume(lease.ErrLogsIncomplete.Error())
+	n.Run(fmt.Sprintf(`echo '{"height": "%d", "round": 0, "step": 3}' > state.json; %s`, n.height, importStateScript))
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	require.NotNil(n.t, n.requestPrevote())
 }
 
 func resumeSeveralKeys(n *mockNetwork) {

@@ -27,16 +27,17 @@ func TestReturnToFormerCluster(t *testing.T) {
 	t.Parallel()
 	executable := testnettest.BuildBinary(t)
 	for name, run := range map[string]func(*mockNetwork){
-		"ObsoleteRecordIsNotExported":     exportAfterRecoveryBack,
-		"LaggingRPCConfirmsNoRecord":      exportBesideLaggingRPC,
-		"NewLogsKeepRecovery":             replaceLogsAfterRecovery,
-		"ImportWithoutHistoryIsRecovery":  importActivatedKeyWithoutHistory,
-		"StateFileEndsRecovery":           importStateFileAfterRecovery,
-		"EarlierMoveConfirmsNoRecord":     recoverFromHomeWithEarlierMove,
-		"RepetitionKeepsRevision":         repeatFinishedRecovery,
-		"RecoveryRecordDoesNotRetireKey":  mergeRecoveryRecordAfterReturn,
-		"MigrationEndsStop":               migrateToStoppedCluster,
-		"StatementOverridesExportToAFile": recoverToFileExporter,
+		"ObsoleteRecordIsNotExported":       exportAfterRecoveryBack,
+		"LaggingRPCConfirmsNoRecord":        exportBesideLaggingRPC,
+		"NewLogsKeepRecovery":               replaceLogsAfterRecovery,
+		"ImportWithoutHistoryIsRecovery":    importActivatedKeyWithoutHistory,
+		"StateFileEndsRecovery":             importStateFileAfterRecovery,
+		"EarlierMoveConfirmsNoRecord":       recoverFromHomeWithEarlierMove,
+		"RepetitionKeepsRevision":           repeatFinishedRecovery,
+		"RecoveryRecordDoesNotRetireKey":    mergeRecoveryRecordAfterReturn,
+		"RecoveryFromOlderBackupRetiresKey": recoverFromOlderBackup,
+		"MigrationEndsStop":                 migrateToStoppedCluster,
+		"StatementOverridesExportToAFile":   recoverToFileExporter,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -59,16 +60,21 @@ func (n *mockNetwork) waitForRecoveryEnd(directory string) {
 	})
 }
 
+func (n *mockNetwork) recoverWithCopy() {
+	const recoverScript = "haltsafe signer recover --home copy --to next/admin"
+	n.Run(recoverScript + " --prepare")
+	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+	n.Run(recoverScript)
+}
+
 // recoverFromCopy leaves the key signing in cluster next, and the record of that only in the home "copy".
 func (n *mockNetwork) recoverFromCopy() {
 	n.startSigning()
 	n.getClusterStatus("cluster")
 	n.killCluster("cluster")
-	const recoverScript = "haltsafe signer recover --home copy --to next/admin"
-	n.Run("cp -a cluster/admin copy; " + recoverScript + " --prepare")
-	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
-	n.requireClaim()
-	n.Run(recoverScript)
+	n.Run("cp -a cluster/admin copy")
+	n.recoverWithCopy()
 	n.followChain(2)
 	n.waitForRecoveryEnd("next")
 	n.startReplicas(replicaNames...)
@@ -209,6 +215,20 @@ func mergeRecoveryRecordAfterReturn(n *mockNetwork) {
 		require.Nil(n.t, key.Export, key.Name)
 	}
 	require.NoError(n.t, n.resumeKeys("cluster", "--key validator"))
+}
+
+// recoverFromOlderBackup uses a home whose revision of the key is far below that of its replicas.
+func recoverFromOlderBackup(n *mockNetwork) {
+	n.startSigning()
+	n.getClusterStatus("cluster")
+	n.Run("cp -a cluster/admin copy")
+	n.Run(exportScript + "cluster/admin; " + importStateScript)
+	n.killCluster("cluster")
+	n.recoverWithCopy()
+	n.startReplicas(replicaNames...)
+	n.waitForReplicas("cluster")
+	_, _ = n.Try("haltsafe signer status --home copy") // fails unless it is ready
+	n.requireRetired("cluster")
 }
 
 func migrateToStoppedCluster(n *mockNetwork) {

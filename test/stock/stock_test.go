@@ -81,11 +81,14 @@ func runFailover(n *network) {
 	n.killReplicas("b")
 	n.waitForSignatures("all keys sign without replica b", keys...)
 
-	// Longer than two of a node's request timeouts: it must ask again, not give the vote up.
 	n.killReplicas("w")
-	time.Sleep(2 * time.Second)
+	shell.WaitUntil(n.t, "replica a has read the last frame of the witness", func() bool {
+		_, status := n.getStatus()
+		return status.Replicas[0].ReplicaStatus != nil && !status.Replicas[0].PeersAlive[2]
+	})
 	haltedHeight := n.getHeight()
-	time.Sleep(10 * time.Second)
+	// Longer than two of a node's request timeouts: it must ask again, not give the vote up.
+	time.Sleep(12 * time.Second)
 	require.LessOrEqual(n.t, n.getHeight(), haltedHeight+1, "one replica of three signed alone")
 	n.startReplicas("b", "w")
 	n.followStatus("the chain resumes when a majority is back", keys...)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/cometbft/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -119,13 +120,7 @@ func (a *Admin) exportKeys(
 	}
 	defer unlock()
 	attempt := &exportAttempt{Admin: a, keys: keys, destination: destination, token: rand.Uint64() | 1}
-	attempt.abandonedHeight = abandonedHeight
-	if abandonedHeight > 0 {
-		reports, _ := a.inspectChain(ctx, keys[0].ChainID, nil)
-		for _, report := range reports {
-			attempt.shownHeight = max(attempt.shownHeight, report.Height)
-		}
-	}
+	attempt.abandonedHeight, attempt.lastVotes = abandonedHeight, map[protocol.KeyID]*protocol.SignPayload{}
 	// Whatever can refuse the export is checked while the keys still sign.
 	if _, err := attempt.readExports(ctx); err != nil {
 		return nil, err
@@ -138,9 +133,12 @@ func (a *Admin) exportKeys(
 	}
 	for index, key := range keys {
 		key = a.GetRegistry().Keys[key.ID()]
-		exports[index].export = key.Export
+		exports[index].export, exports[index].isNewExport = key.Export, key.Export.ID == attempt.token
 		exports[index].transfer = attempt.transfers[key.ID()]
 		exports[index].Record = new(newExportedRecord(key))
+		if vote, isWithheld := attempt.lastVotes[key.ID()]; isWithheld {
+			exports[index].Record.LastIssued = vote
+		}
 	}
 	return exports, nil
 }
@@ -161,8 +159,9 @@ type exportAttempt struct {
 	token       uint64
 	// abandonedHeight is that of ExportKey.
 	abandonedHeight int64
-	// shownHeight is the RPCs' latest block, with abandonedHeight. A key that an earlier attempt has retired reads none.
-	shownHeight int64
+	// lastVotes has an entry for each key whose last vote is unsigned and conflicts with its lock: that vote if this
+	// attempt may sign it, or nil. It is not stored, so every repetition needs the statement, and asks the RPCs again.
+	lastVotes map[protocol.KeyID]*protocol.SignPayload
 	// transfers is nil until the keys are retired. It is not stored, so no repetition can pass a lease on again.
 	transfers map[protocol.KeyID]*lease.Transfer
 }
@@ -233,6 +232,9 @@ func (e *exportAttempt) readExports(ctx context.Context) (map[protocol.KeyID]*re
 		if exports[key.ID()], err = e.planExport(e.GetRegistry().Keys[key.ID()], statuses); err != nil {
 			return nil, err
 		}
+		if err := e.decideWithheldVote(ctx, e.GetRegistry().Keys[key.ID()], exports[key.ID()], statuses); err != nil {
+			return nil, err
+		}
 	}
 	return exports, nil
 }
@@ -265,25 +267,61 @@ func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeySta
 	for _, slot := range logs.ListRecentSlots(record.HighWaterMark.Height) {
 		vote, found := logs.ChooseVote(slot)
 		// The destination takes every carried vote as issued.
-		isWithheld := found && safety.IsUnissuedAgainstLock(vote, record.Lock)
 		switch {
+		case !found:
 		case slot != record.HighWaterMark:
-			if found && safety.MayExportEarlierVote(vote, record.ProtectionState) {
+			if safety.MayExportEarlierVote(vote, record.ProtectionState) {
 				export.EarlierVotes = append(export.EarlierVotes, vote.Message)
 			}
-		case isWithheld && (e.shownHeight >= slot.Height || !mayNeedVote(statuses, slot.Height)):
+		case safety.IsUnissuedAgainstLock(vote, record.Lock):
 			export.LastIssued = nil
-		case isWithheld && destination.IsZero() && e.abandonedHeight != slot.Height:
-			return nil, fmt.Errorf("the last vote of key %q, %v, is unsigned and conflicts with its lock on block %v. "+
-				"Signing it forks the chain if any node has committed that block. Once the other validators confirm that "+
-				"none has, add --abandon-lock %d. Otherwise, %s",
-				key.Name, vote.Message, record.Lock.Block.Hash, slot.Height, describeRetirementRemedy(key))
-		case isWithheld && !destination.IsZero():
-			return nil, fmt.Errorf("key %q cannot migrate while its last vote, %v, is unsigned and conflicts with its lock: %s",
-				key.Name, vote.Message, describeRetirementRemedy(key))
 		}
 	}
 	return export, nil
+}
+
+// decideWithheldVote sets lastVotes if the last vote of export is unsigned and conflicts with the lock. It fails if the
+// chain may need that vote, and the operator has not abandoned the lock.
+func (e *exportAttempt) decideWithheldVote(
+	ctx context.Context, key registry.Key, export *registry.Export, statuses []*protocol.KeyStatus,
+) error {
+	mark, lock := export.History.HighWaterMark, export.History.Lock
+	vote, found := collectLogs(e.GetRegistry().Cluster, statuses).ChooseVote(mark)
+	if !found || !safety.IsUnissuedAgainstLock(vote, lock) {
+		return nil
+	}
+	e.lastVotes[key.ID()] = nil
+	if !mayNeedVote(statuses, mark.Height) || key.Export != nil && !export.Destination.IsZero() {
+		return nil
+	}
+	// A retired key no longer follows the chain.
+	reports, all := e.inspectChain(ctx, key.ChainID, nil)
+	switch {
+	case slices.ContainsFunc(reports, func(report chainwatch.Report) bool { return report.Height >= mark.Height }):
+		return nil
+	case !export.Destination.IsZero():
+		return fmt.Errorf("key %q cannot migrate while its last vote, %v, is unsigned and conflicts with its lock: %s",
+			key.Name, vote.Message, describeRetirementRemedy(key))
+	case e.abandonedHeight != mark.Height:
+		alternative := "repeat the command once an RPC shows that height"
+		if key.Export == nil {
+			alternative = describeRetirementRemedy(key)
+		}
+		return fmt.Errorf("the last vote of key %q, %v, is unsigned and conflicts with its lock on block %v. "+
+			"Signing it forks the chain if any node has committed that block. Once the other validators confirm that "+
+			"none has, add --abandon-lock %d. Otherwise, %s", key.Name, vote.Message, lock.Block.Hash, mark.Height, alternative)
+	}
+	err := all.joinErrors()
+	if len(reports) > 0 {
+		err = errors.Join(err, chainwatch.CheckHalt(reports, mark.Height-1))
+	}
+	if err != nil {
+		return fmt.Errorf("no RPC shows whether height %d has a block: attach another operator's node with "+
+			"--reference-rpc, or `haltsafe signer detach --key %s` to rely on your statement alone: %w",
+			mark.Height, key.Name, err)
+	}
+	e.lastVotes[key.ID()] = &protocol.SignPayload{Message: vote.Message}
+	return nil
 }
 
 func newExportedToFileError(key registry.Key) error {

@@ -24,9 +24,16 @@ type KeyImport struct {
 	// export and transfer are the source's last record and lease of a stock key that migrates.
 	export   *registry.Export
 	transfer *lease.Transfer
+	// isNewExport means that this command has created export, so no earlier attempt can have delivered it.
+	isNewExport bool
 	// hasNoOtherSigner is MigrateOptions.HasNoOtherSigner.
 	hasNoOtherSigner bool
 }
+
+// unsentError means that an import has failed before it sent any record to a replica.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
 
 // ImportKeys adds keys to a running cluster. It can be repeated, and never lowers a mark.
 func (a *Admin) ImportKeys(ctx context.Context, imports []KeyImport) ([]registry.Key, error) {
@@ -46,18 +53,18 @@ func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHisto
 	}
 	defer unlock()
 	if err := a.waitForMajority(ctx); err != nil {
-		return nil, fmt.Errorf("an import needs running replicas: %w", err)
+		return nil, unsentError{fmt.Errorf("an import needs running replicas: %w", err)}
 	}
 	keys, next, err := planImport(a.GetRegistry(), imports)
 	if err != nil {
-		return nil, err
+		return nil, unsentError{err}
 	}
 	arrivals := listStockArrivals(keys, imports)
 	if err := a.planStockArrivals(ctx, next, arrivals, awaitsHistory); err != nil {
-		return nil, err
+		return nil, unsentError{err}
 	}
 	if err := a.publishChange(ctx, next); err != nil {
-		return nil, err
+		return nil, unsentError{err}
 	}
 	if err := a.receiveStockKeys(ctx, arrivals, awaitsHistory); err != nil || len(arrivals) == len(keys) {
 		return keys, err

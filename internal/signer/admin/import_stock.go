@@ -21,6 +21,8 @@ type stockArrival struct {
 	// isRepetition means that a recovery finds the key signing here, and its move recorded in the source's home; or
 	// that a reuse finds the entry's first revision, which has therefore never left.
 	isRepetition bool
+	// isAboveLeases means that a state file is later than every lease and import that the key's claim floor shows.
+	isAboveLeases bool
 }
 
 func listStockArrivals(keys []registry.Key, imports []KeyImport) (arrivals []stockArrival) {
@@ -44,6 +46,10 @@ func (a *Admin) planStockArrivals(
 	a.planUnrecordedReturns(ctx, next, arrivals, awaitsHistory)
 	current, needsEveryReplica, needsUpgrade := a.GetRegistry(), false, false
 	sourceRoots := map[string]chainwatch.TrustRoot{}
+	recoveryFloors, err := a.home.ReadRecoveryFloors()
+	if err != nil {
+		return err
+	}
 	for index := range arrivals {
 		arrival, key := &arrivals[index], arrivals[index].key
 		if arrival.source != nil && arrival.source.Cluster.ID == current.Cluster.ID {
@@ -52,9 +58,14 @@ func (a *Admin) planStockArrivals(
 		isRecovery := !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
 		isArriving := !key.Activated || isRecovery
 		needsEveryReplica, needsUpgrade = needsEveryReplica || isArriving, needsUpgrade || isRecovery
+		if floor, found := recoveryFloors[key.GetExportID()]; found {
+			next.raiseClaimFloor(current, key.ID(), floor)
+		}
 		// Only the logs get the mark, and after a reset no trust root covers it. A pending floor allows no claim at all.
 		if record := arrival.Record; record != nil && arrival.source == nil && !current.ClaimFloors[key.ID()].IsPending {
-			next.raiseClaimFloor(current, key.ID(), lease.NewClaimFloor(record.HighWaterMark.Height))
+			floor := lease.NewClaimFloor(record.HighWaterMark.Height)
+			arrival.isAboveLeases = floor.Height > current.ClaimFloors[key.ID()].Height
+			next.raiseClaimFloor(current, key.ID(), floor)
 		}
 		if !isArriving || arrival.isRepetition || arrival.source == nil {
 			continue
@@ -65,9 +76,7 @@ func (a *Admin) planStockArrivals(
 		if floor, found := arrival.source.ClaimFloors[key.ID()]; found {
 			next.raiseClaimFloor(current, key.ID(), floor)
 		}
-		if stop := arrival.source.StopHeights[key.ID()]; stop.GetLimit() != current.StopHeights[key.ID()].GetLimit() {
-			next.setStopHeight(current, key.ID(), stop)
-		}
+		next.copyStopHeight(current, key, arrival.source.StopHeights[key.ID()])
 		root := arrival.source.StockRoots[key.ChainID]
 		sourceRoots[key.ChainID], needsUpgrade = root, needsUpgrade || !root.BlockHash.IsZero()
 	}
@@ -75,7 +84,7 @@ func (a *Admin) planStockArrivals(
 		return nil
 	}
 	all := a.sendCommands(ctx, nil, noKeys)
-	err := checkEveryReplica(all)
+	err = checkEveryReplica(all)
 	if err == nil && needsUpgrade {
 		err = a.checkUpgraded(all)
 	}
@@ -192,6 +201,8 @@ func (s stockArrival) listCommands(
 		last.Initialize.History, last.Initialize.LastIssued = &s.Record.ProtectionState, s.Record.LastIssued
 	}
 	switch {
+	case s.replacesLostLogs(statuses):
+		last.Initialize.Members = members
 	case s.key.Activated:
 	case slices.ContainsFunc(statuses, holdsLease), s.isRepetition && slices.ContainsFunc(statuses, hasLoggedLease):
 		last.Initialize.Members = listRetiredMembers(statuses)
@@ -199,6 +210,15 @@ func (s stockArrival) listCommands(
 		last.Initialize.Members, last.Transfer = members, s.transfer
 	}
 	return append(commands, last)
+}
+
+// replacesLostLogs reports whether the state file of an activated key is as final as it would be in a new cluster. The
+// file of an earlier import is not, since the lost logs may have had later votes.
+func (s stockArrival) replacesLostLogs(statuses []*protocol.KeyStatus) bool {
+	return s.key.Activated && s.isAboveLeases && !hasCompleteLogs(statuses) &&
+		!slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+			return status.Retired || status.HighWaterMark.Height >= s.Record.HighWaterMark.Height
+		})
 }
 
 func isRetired(status *protocol.KeyStatus) bool { return status.Retired }

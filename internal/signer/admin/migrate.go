@@ -28,6 +28,8 @@ type MigrateOptions struct {
 	ExceptKeys []string
 	// HasNoOtherSigner is the statement that lets a recovery take Keys although they may be in use elsewhere.
 	HasNoOtherSigner bool
+	// WasNeverReset is the statement that lets a recovery take native keys from a home that names no genesis.
+	WasNeverReset bool
 	// BundleDirectory, if set, receives NAME.json for each key that is handed over during a halt.
 	BundleDirectory string
 	// ReportProgress, if set, is called on each change, with what each unfinished key is waiting for.

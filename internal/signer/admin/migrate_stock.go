@@ -3,11 +3,13 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -49,7 +51,9 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	if err != nil {
 		return err
 	}
-	if _, err := target.ImportKeys(ctx, exports); err != nil {
+	if _, err := target.ImportKeys(ctx, exports); errors.As(err, new(unsentError)) {
+		return errors.Join(err, source.withdrawExports(ctx, keys, exports))
+	} else if err != nil {
 		return err
 	}
 	if err := target.copyAttachments(ctx, source.GetRegistry(), keys); err != nil {
@@ -58,13 +62,49 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	return source.publishChange(ctx, planDelivery(source.GetRegistry(), keys, destination))
 }
 
+// withdrawExports deletes the exports that no other cluster has received, and returns an error with the remedies. The
+// keys stay retired, but their logs still count as complete. exports has an element for each of keys.
+func (a *Admin) withdrawExports(ctx context.Context, keys []registry.Key, exports []KeyImport) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), majorityTimeout)
+	defer cancel()
+	isWithdrawn := map[uint64]bool{}
+	for _, exported := range exports {
+		if exported.isNewExport {
+			isWithdrawn[exported.export.ID] = true
+		}
+	}
+	err := a.editKeys(ctx, keys, func(key *registry.Key) {
+		if isWithdrawn[key.GetExportID()] {
+			activateKey(key)
+		}
+	})
+	return errors.Join(err, fmt.Errorf("the keys are retired on the source: repeat the command or, for each key, %s",
+		describeRetirementRemedy(keys[0])))
+}
+
 // recordRecovery marks the stock keys that the target has activated as gone in the lost cluster's home. No chain tells
 // that cluster's replicas, so if they return, the next command with that home retires the keys there.
 func recordRecovery(lost *Admin, target *registry.Registry, keys []registry.Key) error {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool { return !target.Keys[key.ID()].Activated })
 	destination := target.Cluster.ID
 	next := planDelivery(lost.GetRegistry(), keys, destination)
-	if len(next.Keys) == 0 || next.Cluster.ID == destination {
+	if next.Cluster.ID == destination {
+		return nil
+	}
+	floors := home.RecoveryFloors{}
+	for _, key := range keys {
+		export := cmp.Or(next.Keys[key.ID()].Export, lost.GetRegistry().Keys[key.ID()].Export)
+		// Every replica has stored the export of a migration, which has a history.
+		if export != nil && export.Destination == destination && export.History == (protocol.ProtectionState{}) {
+			floors[export.ID] = target.ClaimFloors[key.ID()]
+		}
+	}
+	if delete(floors, 0); len(floors) > 0 { // Exports of 0.2.0 have no ID.
+		if err := lost.home.AddRecoveryFloors(floors); err != nil {
+			return err
+		}
+	}
+	if len(next.Keys) == 0 {
 		return nil
 	}
 	// A second recovery needs the attachments.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,10 +69,24 @@ func (r chainRecords) checkNoBlock() error {
 	return nil
 }
 
+// checkNoLaterRound fails if a key has left round 0. Its slots stay closed, and the corrected chain could not reach the
+// next one: it starts in round 0, and a halt proof counts no attester whose mark is above the proven round.
+func (r chainRecords) checkNoLaterRound() error {
+	for _, key := range r.keys {
+		for _, status := range r.statuses[key.ID()] {
+			if status.HighWaterMark.Round > 0 {
+				return fmt.Errorf("key %q has reached %v, and a corrected chain would never leave round 0",
+					key.Name, status.HighWaterMark)
+			}
+		}
+	}
+	return nil
+}
+
 // checkCorrection returns nil if genesisHash may replace the one in the registry.
 func (r chainRecords) checkCorrection(genesisHash chain.Hash, options PinOptions) error {
 	var err error
-	switch blockErr := r.checkNoBlock(); {
+	switch blockErr := cmp.Or(r.checkNoBlock(), r.checkNoLaterRound()); {
 	case r.statuses == nil:
 		err = errors.New("only running replicas can show that the pinned genesis has had no block: start them, and " +
 			"repeat the command")

@@ -13,7 +13,9 @@ import (
 
 func TestCorrectionNeedsRecordsThatWouldShowBlock(t *testing.T) {
 	key := registry.Key{Name: "native", ChainID: testChainID}
-	prevote := protocol.ProtectionState{HighWaterMark: chain.Position{Height: 1, Round: 3, Step: chain.StepPrevote}}
+	prevote := protocol.ProtectionState{HighWaterMark: chain.Position{Height: 1, Step: chain.StepPrevote}}
+	laterPrevote := prevote
+	laterPrevote.HighWaterMark.Round = 1
 	complete := protocol.KeyStatus{HasFinalMark: true}
 	for name, test := range map[string]struct {
 		isSecondRestored bool
@@ -21,9 +23,10 @@ func TestCorrectionNeedsRecordsThatWouldShowBlock(t *testing.T) {
 		mark             registry.Mark
 		expectedError    string
 	}{
-		"prevote":  {third: protocol.KeyStatus{ProtectionState: prevote}},
-		"restored": {isSecondRestored: true, expectedError: "no majority"},
-		"commit":   {third: protocol.KeyStatus{ShownHeight: 2}, expectedError: "shows a block"},
+		"prevote":     {third: protocol.KeyStatus{ProtectionState: prevote}},
+		"later round": {third: protocol.KeyStatus{ProtectionState: laterPrevote}, expectedError: "never leave round 0"},
+		"restored":    {isSecondRestored: true, expectedError: "no majority"},
+		"commit":      {third: protocol.KeyStatus{ShownHeight: 2}, expectedError: "shows a block"},
 		"precommit": {
 			third:         protocol.KeyStatus{ProtectionState: protocol.ProtectionState{Lock: protocol.Lock{Height: 1}}},
 			expectedError: "shows a block",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -37,7 +38,29 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 		return nil, fmt.Errorf("key %q had already left cluster %q: name the keys to recover; %s",
 			keys[index].Name, cluster.Name, exportedKeyRemedy)
 	}
+	if !options.WasNeverReset {
+		if err := checkGenesisIsKnown(lost.GetRegistry(), keys); err != nil {
+			return nil, err
+		}
+	}
 	return copyKeys(ctx, lost, target, options, false)
+}
+
+// checkGenesisIsKnown refuses the native keys of a home that predates their first pin. They may have signed since, for
+// another genesis than the one that the target pins.
+func checkGenesisIsKnown(lost *registry.Registry, keys []registry.Key) error {
+	var names []string
+	for _, key := range keys {
+		if !key.Stock && lost.TrustRoots[key.ChainID].GenesisHash.IsZero() {
+			names = append(names, key.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this home names no genesis for %s, so nothing was changed: use a later backup or a key holder's "+
+		"home, or add --never-reset to state %s; a false statement allows double signatures; to recover only the other "+
+		"keys, add --except", describeNames("key", names), lease.NeverResetCondition)
 }
 
 func (a *Admin) checkMajorityIsLost(ctx context.Context, hasNoOtherSigner bool) error {

@@ -113,12 +113,31 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 	if len(waiting) > 0 {
 		return explainFormerChains(waiting, d.keys), d.target.sendCommands(ctx, commands, noKeys).checkMajority()
 	}
+	if err := d.raiseClaimFloors(ctx, recovered, statuses); err != nil {
+		return nil, err
+	}
 	if err := d.target.editKeys(ctx, recovered, activateKey); err != nil || len(foreignNames) == 0 {
 		return nil, err
 	}
 	return nil, fmt.Errorf("%d keys were recovered, but not %s, for which the chain names another cluster than %q: "+
 		"if that one is lost too, recover from its home; if the node was behind, repeat the command",
 		len(recovered), describeNames("key", foreignNames), d.lost.Name)
+}
+
+// raiseClaimFloors dates the recovery of the stock keys among keys, for home.RecoveryFloors.
+func (d *recoveryDriver) raiseClaimFloors(
+	ctx context.Context, keys []registry.Key, statuses map[protocol.KeyID][]*protocol.KeyStatus,
+) error {
+	next := d.target.newChange()
+	for _, key := range keys {
+		if height := findViewHeight(statuses[key.ID()]); key.Stock && height > 0 {
+			next.raiseClaimFloor(d.target.GetRegistry(), key.ID(), lease.NewClaimFloor(height))
+		}
+	}
+	if len(next.ClaimFloors) == 0 {
+		return nil
+	}
+	return d.target.publishChange(ctx, next)
 }
 
 // isUnstaked reports whether a native key has never been a validator, and so has nothing to take over.

@@ -36,6 +36,8 @@ type ResumeSpec struct {
 	Height *int64
 	// TrustRPC discards the validators that the cluster trusts for the chain, and so accepts those that an RPC shows.
 	TrustRPC bool
+	// WasNeverReset states lease.NeverResetCondition.
+	WasNeverReset bool
 }
 
 // ResumeResult is the outcome of ResumeKeys.
@@ -80,7 +82,7 @@ func (a *Admin) trustRPC(ctx context.Context, spec ResumeSpec) error {
 	chainID := spec.ChainID
 	if spec.Height != nil {
 		reports, _ := a.inspectChain(ctx, chainID, nil)
-		if _, err := chainwatch.CheckHalt(reports, *spec.Height); err != nil {
+		if err := chainwatch.CheckHalt(reports, *spec.Height); err != nil {
 			return err
 		}
 		if !showsHeight(reports, *spec.Height) {
@@ -97,8 +99,19 @@ func (a *Admin) trustRPC(ctx context.Context, spec ResumeSpec) error {
 // resumeStoppedKeys applies the statement that no other signer has the keys. That also ends a pending claim floor whose
 // first lease is not in use. The statement is about one other signer, so several affected keys must be named.
 func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []registry.Key) (ResumeResult, error) {
+	if len(spec.Keys) > 0 {
+		if err := a.endRetirements(ctx, keys); err != nil {
+			return ResumeResult{}, err
+		}
+	}
 	var pendingKeys []registry.Key
 	var affectedNames []string
+	// Replicas that have just started do not know each other's logs.
+	a.waitForKeys(ctx, keys, func(statuses []*protocol.KeyStatus) bool {
+		return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+			return status.Lease.IsEpochDurable || status.Retired
+		})
+	})
 	statuses := a.readStatuses(ctx, keys...)
 	for _, key := range keys {
 		isPending := a.GetRegistry().ClaimFloors[key.ID()].IsPending && !slices.ContainsFunc(statuses[key.ID()], holdsLease)
@@ -113,9 +126,12 @@ func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []r
 		return ResumeResult{}, fmt.Errorf("%d keys may have another signer, so name each that has none: --key %s",
 			len(affectedNames), strings.Join(affectedNames, " --key "))
 	}
-	if len(spec.Keys) > 0 {
-		if err := a.endRetirements(ctx, keys); err != nil {
-			return ResumeResult{}, err
+	for _, key := range pendingKeys {
+		// A pending floor predates the chain's trust root, so only the logs could show a former chain.
+		if !spec.WasNeverReset && !hasCompleteLogs(statuses[key.ID()]) {
+			return ResumeResult{}, fmt.Errorf("neither the logs nor this home show for which blocks key %q has signed, so "+
+				"it stays fenced: add --never-reset to state %s; a false statement allows double signatures",
+				key.Name, lease.NeverResetCondition)
 		}
 	}
 	if err := a.raiseClaimFloors(ctx, pendingKeys, lease.NewClaimFloor(0)); err != nil {
@@ -124,14 +140,18 @@ func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []r
 	return a.sendResume(ctx, spec, keys, nil)
 }
 
-// endRetirements serves keys whose export or migration was interrupted, and logs from before a key's return. Those logs
-// then count as restored.
+// endRetirements serves keys whose export or migration was interrupted, and logs from before a key's return. A log then
+// counts as restored, unless it is complete and no record has left: a target may have signed at the halted height.
 func (a *Admin) endRetirements(ctx context.Context, keys []registry.Key) error {
 	ctx, unlock, err := a.lockCluster(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlock()
+	if err := a.waitForMajority(ctx); err != nil {
+		return err
+	}
+	before := a.GetRegistry()
 	if err := a.editKeys(ctx, keys, func(key *registry.Key) {
 		if mayEndRetirement(*key) {
 			key.Export = nil
@@ -141,8 +161,11 @@ func (a *Admin) endRetirements(ctx context.Context, keys []registry.Key) error {
 	}
 	var commands []protocol.Command
 	for id, statuses := range a.readStatuses(ctx, keys...) {
-		if slices.ContainsFunc(statuses, isRetired) {
-			initialize := &protocol.Initialize{Members: listRetiredMembers(statuses)}
+		for _, status := range slices.DeleteFunc(statuses, func(status *protocol.KeyStatus) bool { return !status.Retired }) {
+			initialize := &protocol.Initialize{Members: listRetiredMembers([]*protocol.KeyStatus{status})}
+			if key := before.Keys[id]; key.Export == nil && hasCompleteRecord(key, status) && !status.IsRecovering {
+				initialize.History = &protocol.ProtectionState{}
+			}
 			commands = append(commands, protocol.Command{Key: id, Initialize: initialize})
 		}
 	}
@@ -161,6 +184,11 @@ func mayEndRetirement(key registry.Key) bool {
 	return key.Export == nil || !key.Export.Destination.IsZero() && !key.Export.Delivered
 }
 
+// hasCompleteLogs reports whether any replica has a lease, or finds a majority of complete logs.
+func hasCompleteLogs(statuses []*protocol.KeyStatus) bool {
+	return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.Lease.HasCompleteLogs })
+}
+
 func holdsLease(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent }
 
 // resumeHaltedKeys repeats the command, because a refusal frees the held nodes. They can then reach the stated height,
@@ -170,16 +198,19 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 	signedHeight, watchedKeys := a.readHighestSignedHeight(ctx, keys), a.selectWatchedKeys(keys)
 	for start, awaitsNodes := time.Now(), false; ; {
 		// One replica of 0.4.0 suffices to grant the lease, because its peers adopt it.
-		if err := a.checkUpgraded(a.sendCommands(ctx, nil, noKeys)); err != nil {
+		before := a.sendCommands(ctx, nil, selectKeys(keys...))
+		if err := a.checkUpgraded(before); err != nil {
 			return ResumeResult{}, err
 		}
+		statuses := before.groupByKey()
+		lacksLogs := func(key registry.Key) bool { return !hasCompleteLogs(statuses[key.ID()]) }
 		reports, all := a.inspectChain(ctx, spec.ChainID, nil)
 		// A freed node replays the votes that it already has, and those can commit the halted height.
 		hasSignedBlock := func(report chainwatch.Report) bool { return report.Height == signedHeight }
 		if awaitsNodes && signedHeight == *spec.Height+1 && slices.ContainsFunc(reports, hasSignedBlock) {
 			spec.Height = &signedHeight
 		}
-		if _, err := chainwatch.CheckHalt(reports, *spec.Height); err != nil {
+		if err := chainwatch.CheckHalt(reports, *spec.Height); err != nil {
 			return ResumeResult{}, err
 		}
 		var nodeErr error
@@ -192,13 +223,16 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 					err = fmt.Errorf("start this replica, or detach the nodes of key %q from it: %w", key.Name, reply.err)
 				}
 			}
+			// Such a key gets no floor, so it must get no lease, even if a replica with a complete log has just started.
+			halt.CoversEveryNode = halt.CoversEveryNode && !lacksLogs(key)
 			halts[key.PublicKey] = &halt
 			nodeErr = cmp.Or(nodeErr, err)
 		}
 		// The floor precedes the lease, so that no interruption omits it. A mistyped height must not raise it.
+		floor := lease.NewClaimFloor(*spec.Height + lease.Length)
 		if !showsHeight(reports, *spec.Height) {
 			awaitsNodes = true
-		} else if err := a.raiseClaimFloors(ctx, watchedKeys, lease.NewClaimFloor(*spec.Height+lease.Length)); err != nil {
+		} else if err := a.raiseClaimFloors(ctx, slices.DeleteFunc(slices.Clone(watchedKeys), lacksLogs), floor); err != nil {
 			return ResumeResult{}, err
 		}
 		result, err := a.sendResume(ctx, spec, keys, halts)
@@ -275,7 +309,9 @@ func (a *Admin) raiseClaimFloors(ctx context.Context, keys []registry.Key, floor
 // raiseClaimFloor keeps the revision of the current floor, so that the higher of the two wins the merge.
 func (c *change) raiseClaimFloor(current *registry.Registry, id protocol.KeyID, floor lease.ClaimFloor) {
 	floor.Revision = current.ClaimFloors[id].Revision
-	c.ClaimFloors[id] = floor
+	if planned, found := c.ClaimFloors[id]; !found || floor.Height > planned.Height {
+		c.ClaimFloors[id] = floor
+	}
 }
 
 func (a *Admin) findResumableKeys(ctx context.Context, spec ResumeSpec) ([]registry.Key, error) {

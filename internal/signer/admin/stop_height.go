@@ -19,6 +19,10 @@ func (a *Admin) SetStopHeight(ctx context.Context, names []string, stop protocol
 			if !key.Stock {
 				return fmt.Errorf("key %q is for a Haltsafe chain, whose nodes take --halt-height", key.Name)
 			}
+			if key.Export != nil {
+				return fmt.Errorf("key %q has left cluster %q: set its stop height on the signer that now has it",
+					key.Name, current.Cluster.Name)
+			}
 			own := stop
 			if own.Height == 0 {
 				own.Height = current.StopHeights[key.ID()].Height
@@ -59,5 +63,15 @@ func (c *change) setStopHeight(current *registry.Registry, id protocol.KeyID, st
 	if stop.Revision = current.StopHeights[id].Revision; stop != current.StopHeights[id] {
 		stop.Revision++
 		c.StopHeights[id] = stop
+	}
+}
+
+// copyStopHeight takes stop from the source of key. The revision moves with the key, so that a repeated migration or
+// recovery copies a later change of the source, and keeps a later change of the target.
+func (c *change) copyStopHeight(current *registry.Registry, key registry.Key, stop protocol.StopHeight) {
+	own, isFirstAttempt := current.StopHeights[key.ID()], key.Revision == 0 || key.Export != nil
+	if stop != own && (isFirstAttempt || stop.Revision >= own.Revision) {
+		stop.Revision = max(stop.Revision, own.Revision+1)
+		c.StopHeights[key.ID()] = stop
 	}
 }

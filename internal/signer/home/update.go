@@ -94,6 +94,9 @@ func (h *Home) Merge(update Update) (bool, error) {
 	// Most exchanges change nothing. The same pointer then keeps its cached encoding.
 	if current.Version != registry.FormatVersion || !current.Contains(update.Registry) {
 		merged, hasNewEntries = current.Merge(update.Registry)
+		if err := h.keepRecoveries(current, merged); err != nil {
+			return wasReloaded, err
+		}
 	}
 	err = current.Cluster.CheckSameRoles(update.Registry.Cluster)
 	for _, contents := range []*registry.Registry{update.Registry, merged} {

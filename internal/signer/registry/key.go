@@ -55,6 +55,14 @@ type Export struct {
 	EarlierVotes []chain.Message `json:"earlier_votes,omitempty"`
 }
 
+// GetExportID returns that of Export, or zero.
+func (k Key) GetExportID() uint64 {
+	if k.Export == nil {
+		return 0
+	}
+	return k.Export.ID
+}
+
 // ToProtocol returns the key as the signing protocol describes it.
 func (k Key) ToProtocol() protocol.Key {
 	return protocol.Key{ChainID: k.ChainID, PublicKey: k.PublicKey, Stock: k.Stock}

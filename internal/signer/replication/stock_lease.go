@@ -29,7 +29,7 @@ type stockKeyState struct {
 	sentLease     lease.Message
 	sentLeaseTime time.Duration
 	hasRPC        bool
-	hasNodes      [protocol.MaxReplicas]bool
+	isActivated   bool
 	claimFloor    lease.ClaimFloor
 	stopHeight    protocol.StopHeight
 	// durableEpochNumber follows the safety state's, once the write of writtenEpochNumber has ended.
@@ -65,7 +65,7 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	state := lease.Replica{
 		Index: index, Count: r.config.Count, Incarnation: group.GetIncarnations()[index], Epoch: group.GetEpoch(),
 		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC, ClaimFloor: key.claimFloor, SignClaim: key.claimSigner,
-		EpochNumber: key.GetEpochNumber(), Witnesses: r.config.Witnesses, HasNodes: key.hasNodes,
+		EpochNumber: key.GetEpochNumber(), Witnesses: r.config.Witnesses, IsActivated: key.isActivated,
 		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count) &&
 			key.durableEpochNumber == key.GetEpochNumber(),
 		Log: lease.LogSummary{
@@ -204,10 +204,10 @@ func (r *Replica) SetWatchedKeys(isWatched map[protocol.KeyID]bool) {
 	}
 }
 
-// SetAttachedReplicas says, by replica index, where each key has an attachment with an RPC address.
-func (r *Replica) SetAttachedReplicas(hasNodes map[protocol.KeyID][protocol.MaxReplicas]bool) {
+// SetActivatedKeys names the keys that the configuration shows as activated.
+func (r *Replica) SetActivatedKeys(isActivated func(protocol.KeyID) bool) {
 	for _, key := range r.activeKeys {
-		key.hasNodes = hasNodes[key.id]
+		key.isActivated = isActivated(key.id)
 	}
 }
 
@@ -241,9 +241,8 @@ func (r *Replica) SetStopHeights(heights map[protocol.KeyID]protocol.StopHeight)
 	}
 }
 
-// ObserveChain shows a stock chain to its watched keys. observation is nil if no RPC responds. The result says
-// whether ObserveHalt could give one of them a lease.
-func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *lease.Observation) (awaitsHalt bool) {
+// ObserveChain shows a stock chain to its watched keys. observation is nil if no RPC responds.
+func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *lease.Observation) {
 	r.now = now
 	keys := r.listWatchedKeys(chainID)
 	var ownPower, fencedPower int64
@@ -267,28 +266,6 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 			key.holder.SetMinorPower(3*ownPower < observation.TotalPower)
 		}
 		key.holder.SetBlocked(fencedPower > 0 && 3*fencedPower >= observation.TotalPower)
-		r.advanceLease(key)
-		awaitsHalt = awaitsHalt || key.holder.MayObserveHalt()
-	}
-	return awaitsHalt
-}
-
-// ObserveNodeVotes reports what this replica's nodes show of a halted chain.
-func (r *Replica) ObserveNodeVotes(now time.Duration, chainID string, votes map[chain.PublicKey]lease.Halt) {
-	r.now = now
-	for _, key := range r.listWatchedKeys(chainID) {
-		r.refreshHolder(key).ObserveNodeVotes(votes[key.PublicKey])
-		r.advanceLease(key)
-	}
-}
-
-// ObserveHalt reports that a reference RPC has stayed at height, and each key's highest vote that any RPC shows.
-func (r *Replica) ObserveHalt(
-	now time.Duration, chainID string, height int64, shown map[chain.PublicKey]chain.Position,
-) {
-	r.now = now
-	for _, key := range r.listWatchedKeys(chainID) {
-		r.refreshHolder(key).ObserveHalt(lease.Halt{Height: height, Shown: shown[key.PublicKey]})
 		r.advanceLease(key)
 	}
 }

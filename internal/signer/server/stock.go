@@ -34,17 +34,8 @@ func (b stockBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStat
 	return status
 }
 
-func (b stockBackend) ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool) {
-	b.server.applyChange(func(now time.Duration) { awaitsHalt = b.server.replica.ObserveChain(now, chainID, observation) })
-	return awaitsHalt
-}
-
-func (b stockBackend) ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
-	b.server.applyChange(func(now time.Duration) { b.server.replica.ObserveHalt(now, chainID, height, shown) })
-}
-
-func (b stockBackend) ObserveNodeVotes(chainID string, votes map[chain.PublicKey]lease.Halt) {
-	b.server.applyChange(func(now time.Duration) { b.server.replica.ObserveNodeVotes(now, chainID, votes) })
+func (b stockBackend) ObserveChain(chainID string, observation *lease.Observation) {
+	b.server.applyChange(func(now time.Duration) { b.server.replica.ObserveChain(now, chainID, observation) })
 }
 
 func (b stockBackend) GetTrustRoot(chainID string) chainwatch.TrustRoot {
@@ -128,7 +119,7 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 		s.replica.SetWatchedKeys(isWatched)
 		s.replica.SetClaimFloors(contents.ClaimFloors)
 		s.replica.SetStopHeights(contents.StopHeights)
-		s.replica.SetAttachedReplicas(contents.FindAttachedReplicas())
+		s.replica.SetActivatedKeys(func(id protocol.KeyID) bool { return contents.Keys[id].Activated })
 	})
 	s.privval.SetAttachments(attachments, watchedKeys)
 }

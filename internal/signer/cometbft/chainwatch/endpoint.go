@@ -19,7 +19,7 @@ const (
 // Source is one RPC server of a chain.
 type Source struct {
 	Address string
-	// IsReference means that the server is outside the operator's backups, so that it can show a halt.
+	// IsReference means that the server is outside the operator's backups.
 	IsReference bool
 }
 

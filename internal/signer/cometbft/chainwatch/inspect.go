@@ -66,25 +66,22 @@ func (p Positions) raise(key chain.PublicKey, position chain.Position) {
 // Locks has the last precommit for a block of each key.
 type Locks map[chain.PublicKey]lease.Polka
 
-// CheckHalt fails unless some RPC responds and none has a block above height. It returns the votes that they show.
-func CheckHalt(reports []Report, height int64) (Positions, error) {
-	shown, hasAnswer := Positions{}, false
+// CheckHalt fails unless some RPC responds and none has a block above height.
+func CheckHalt(reports []Report, height int64) error {
+	hasAnswer := false
 	errs := []error{errors.New("no RPC of the chain responds; start the node, and attach it with --rpc")}
 	for _, report := range reports {
 		if report.Height > height {
-			return nil, fmt.Errorf("RPC %s shows block %d, so the chain is not halted at height %d",
+			return fmt.Errorf("RPC %s shows block %d, so the chain is not halted at height %d",
 				report.Address, report.Height, height)
-		}
-		for key, position := range report.Shown {
-			shown.raise(key, position)
 		}
 		hasAnswer = hasAnswer || report.Error == ""
 		errs = append(errs, fmt.Errorf("RPC %s: %s", report.Address, report.Error))
 	}
 	if !hasAnswer {
-		return nil, errors.Join(errs...)
+		return errors.Join(errs...)
 	}
-	return shown, nil
+	return nil
 }
 
 // SetAttachedKeys gives each source's Report.AttachedKeys.

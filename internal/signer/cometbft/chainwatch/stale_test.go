@@ -20,11 +20,11 @@ type staleRecorder struct {
 	wasStale atomic.Bool
 }
 
-func (r *staleRecorder) ObserveChain(chainID string, observation *lease.Observation) bool {
+func (r *staleRecorder) ObserveChain(chainID string, observation *lease.Observation) {
 	if observation != nil && observation.IsStale {
 		r.wasStale.Store(true)
 	}
-	return r.recorder.ObserveChain(chainID, observation)
+	r.recorder.ObserveChain(chainID, observation)
 }
 
 func TestObservationOfSlowPollIsStale(t *testing.T) {

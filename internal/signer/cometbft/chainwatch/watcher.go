@@ -22,10 +22,8 @@ const haltTimeout = 10 * time.Second
 
 // Observer is the local replica.
 type Observer interface {
-	// ObserveChain takes nil if no RPC responds. It reports whether a key has use for ObserveHalt.
-	ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool)
-	ObserveNodeVotes(chainID string, votes map[chain.PublicKey]lease.Halt)
-	ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position)
+	// ObserveChain takes nil if no RPC responds.
+	ObserveChain(chainID string, observation *lease.Observation)
 	// SaveProgress is called regularly, with root if a new one is to be stored. It may wait for the disk.
 	SaveProgress(chainID string, root *TrustRoot)
 }
@@ -106,22 +104,15 @@ func (w *Watcher) SetSources(ctx context.Context, tasks *sync.WaitGroup, sources
 // Run repeats the observation, for keys and epochs that are new, and looks for a halt, until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
 	defer w.config.Observer.ObserveChain(w.config.ChainID, nil)
-	survey := VoteSurvey{}
 	for platform.Sleep(ctx, pollInterval) {
 		w.config.Observer.SaveProgress(w.config.ChainID, w.takeNewTrustRoot())
 		w.mutex.Lock()
-		awaitsHalt := w.publishObservation(w.findBestObservation())
-		keys := w.keys
+		w.publishObservation(w.findBestObservation())
 		isDue := w.published != nil && time.Since(w.advanceTime) >= haltTimeout &&
 			time.Since(w.inspectionTime) >= referencePollInterval
 		w.mutex.Unlock()
-		if !isDue {
-			continue
-		}
-		reports := w.InspectSources(ctx)
-		w.reportNodeVotes(survey, reports, keys)
-		if awaitsHalt {
-			w.reportHalt(reports)
+		if isDue {
+			w.InspectSources(ctx)
 		}
 	}
 }
@@ -256,7 +247,7 @@ func (w *Watcher) findBestObservation() (best *lease.Observation) {
 }
 
 // publishObservation runs under the mutex, which keeps the observations in order.
-func (w *Watcher) publishObservation(observation *lease.Observation) (awaitsHalt bool) {
+func (w *Watcher) publishObservation(observation *lease.Observation) {
 	if !isAtSameHeight(observation, w.published) {
 		w.advanceTime = time.Now()
 		w.reports = nil
@@ -269,7 +260,7 @@ func (w *Watcher) publishObservation(observation *lease.Observation) (awaitsHalt
 		observation.IsStale = !w.isConfirmed(observation.Height)
 	}
 	w.published = observation
-	return w.config.Observer.ObserveChain(w.config.ChainID, observation)
+	w.config.Observer.ObserveChain(w.config.ChainID, observation)
 }
 
 // isConfirmed reports whether a caught-up node has recently named height as its latest block.
@@ -295,27 +286,4 @@ func (w *Watcher) areNodesBehind() (isAnyBehind bool) {
 		isAnyBehind = true
 	}
 	return isAnyBehind
-}
-
-func (w *Watcher) reportHalt(reports []Report) {
-	for _, report := range reports {
-		if report.IsReference && report.HasVotes && !report.IsCatchingUp {
-			if shown, err := CheckHalt(reports, report.Height); err == nil {
-				w.config.Observer.ObserveHalt(w.config.ChainID, report.Height, shown)
-			}
-		}
-	}
-}
-
-func (w *Watcher) reportNodeVotes(survey VoteSurvey, reports []Report, keys []chain.PublicKey) {
-	var height int64
-	for _, report := range reports {
-		height = max(height, report.Height)
-	}
-	votes := map[chain.PublicKey]lease.Halt{}
-	for _, key := range keys {
-		// The status of the attachment already names a node that does not respond.
-		votes[key], _ = survey.AddReports(reports, key, height)
-	}
-	w.config.Observer.ObserveNodeVotes(w.config.ChainID, votes)
 }

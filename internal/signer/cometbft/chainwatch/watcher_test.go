@@ -36,7 +36,7 @@ type recorder struct {
 	last  *lease.Observation
 }
 
-func (r *recorder) ObserveChain(_ string, observation *lease.Observation) bool {
+func (r *recorder) ObserveChain(_ string, observation *lease.Observation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.last = nil
@@ -44,12 +44,7 @@ func (r *recorder) ObserveChain(_ string, observation *lease.Observation) bool {
 	if observation != nil {
 		r.last = new(*observation)
 	}
-	return false
 }
-
-func (*recorder) ObserveNodeVotes(string, map[chain.PublicKey]lease.Halt) {}
-
-func (*recorder) ObserveHalt(string, int64, map[chain.PublicKey]chain.Position) {}
 
 func (r *recorder) SaveProgress(_ string, root *chainwatch.TrustRoot) {
 	if root != nil {
@@ -205,14 +200,14 @@ func TestCheckHaltReadsVotesAndLaterBlocks(t *testing.T) {
 	for _, expected := range []chain.Position{
 		{Height: 1, Step: chain.StepPrecommit}, {Height: 2, Step: chain.StepPrevote},
 	} {
-		shown, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 1)
-		require.NoError(t, err)
-		require.Equal(t, chainwatch.Positions{ownKey: expected}, shown)
+		reports := watcher.InspectSources(t.Context())
+		require.NoError(t, chainwatch.CheckHalt(reports, 1))
+		require.Equal(t, chainwatch.Positions{ownKey: expected}, reports[0].Shown)
 		stock.SetPrevotes(ownKey, chain.PublicKey{2})
 	}
-	_, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 0)
+	err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 0)
 	require.ErrorContains(t, err, "shows block 1")
-	_, err = chainwatch.CheckHalt([]chainwatch.Report{{Error: "connection refused"}}, 1)
+	err = chainwatch.CheckHalt([]chainwatch.Report{{Error: "connection refused"}}, 1)
 	require.ErrorContains(t, err, "no RPC of the chain responds")
 }
 

@@ -111,16 +111,9 @@ func (b *testBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStat
 	return status
 }
 
-func (b *testBackend) ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool) {
-	b.run(func(now time.Duration) { awaitsHalt = b.replica.ObserveChain(now, chainID, observation) })
-	return awaitsHalt
+func (b *testBackend) ObserveChain(chainID string, observation *lease.Observation) {
+	b.run(func(now time.Duration) { b.replica.ObserveChain(now, chainID, observation) })
 }
-
-func (b *testBackend) ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
-	b.run(func(now time.Duration) { b.replica.ObserveHalt(now, chainID, height, shown) })
-}
-
-func (*testBackend) ObserveNodeVotes(string, map[chain.PublicKey]lease.Halt) {}
 
 func (*testBackend) ListRPCAddresses(protocol.KeyID) []string { return nil }
 

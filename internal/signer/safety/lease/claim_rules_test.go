@@ -100,7 +100,6 @@ func TestNonceClaimWinsOnlyBetweenAbsences(t *testing.T) {
 	require.Zero(t, stopped.observeCommits(".C.T").terms.Held)
 	holder := newIncumbent(30).observeCommits("c")
 	require.False(t, holder.terms.Stop.IsActive())
-	require.Zero(t, holder.view.LeaseHeight, "a reference RPC must not resume the loser of a claim")
 }
 
 func TestIncumbentClaimsWhileNoElectionCanHaveEnded(t *testing.T) {

@@ -28,10 +28,8 @@ type Message struct {
 	// Log is zero once the epoch holds a lease, so that a vote does not change the message.
 	Log LogSummary `json:"log,omitzero"`
 	// Promotion makes a node the active one, because it had the block where the active node voted nil.
-	Promotion NodeRequest `json:"promotion,omitzero"`
-	// NodeVotes covers only the sender's own nodes.
-	NodeVotes   Halt  `json:"node_votes,omitzero"`
-	FreedHeight int64 `json:"freed_height,omitempty"`
+	Promotion   NodeRequest `json:"promotion,omitzero"`
+	FreedHeight int64       `json:"freed_height,omitempty"`
 	// NodeLocks lets a peer check a forwarded prevote. The sender adds it, so that a vote does not change the message.
 	NodeLocks NodeLocks `json:"node_locks,omitzero"`
 	// LaggingNode has asked for nil where the key voted for a block.
@@ -59,10 +57,10 @@ type Replica struct {
 	IsPeerAlive [maxReplicas]bool
 	// HasRPC means that an attachment of the key, on any replica, has an RPC address.
 	HasRPC bool
-	// HasNodes says, by index, which replicas have such an attachment.
-	HasNodes   [maxReplicas]bool
-	ClaimFloor ClaimFloor
-	Log        LogSummary
+	// IsActivated means that the key was generated here, arrived with its history, or has signed since its recovery.
+	IsActivated bool
+	ClaimFloor  ClaimFloor
+	Log         LogSummary
 	// SignClaim is nil for a witness.
 	SignClaim ClaimSigner
 }
@@ -101,7 +99,6 @@ type Holder struct {
 	statedHeight int64
 	// freedHeight is that at which a resume has requests refused, because a held node shows no votes.
 	freedHeight int64
-	nodeVotes   Halt
 }
 
 // NewHolder returns a holder without an epoch. stop comes from the log.
@@ -127,7 +124,6 @@ func (h *Holder) changeEpoch(epochConfig EpochConfig) {
 	h.baseline = baseline{}
 	h.statedHeight = 0
 	h.freedHeight = 0
-	h.nodeVotes = Halt{}
 	// Until the next observation: a request that is held can still be refused, but not the reverse.
 	h.SetBlocked(true)
 	h.terms = Terms{Stop: h.terms.Stop}
@@ -169,7 +165,7 @@ func (h *Holder) GetMessage() Message {
 		InitialMember: InitialMember{h.replica.Incarnation, h.generation}, EpochConfig: h.epochConfig,
 		HasMajority: h.replica.HasMajority, EpochNumber: h.replica.EpochNumber,
 		Reservation: h.getReservation(), Terms: h.terms, View: h.view, Promotion: h.promotion,
-		NodeVotes: h.nodeVotes, FreedHeight: h.freedHeight, LaggingNode: h.laggingNode, KnowsNonceClaims: true,
+		FreedHeight: h.freedHeight, LaggingNode: h.laggingNode, KnowsNonceClaims: true,
 	}
 	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
 		message.Log = h.replica.Log

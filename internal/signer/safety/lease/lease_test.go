@@ -249,52 +249,6 @@ func TestResumeAfterImportFreesLaggingNodeAndSignsNoProposal(t *testing.T) {
 	require.Zero(t, n.followChain(2, cluster))
 }
 
-func TestReferenceResumesOnlyIntactLogs(t *testing.T) {
-	precommit := chain.Position{Height: 3, Step: chain.StepPrecommit}
-	for name, setup := range map[string]struct {
-		restoreSign string
-		shown       chain.Position
-		expected    [2]protocol.Outcome
-	}{
-		"intact":      {"", precommit, bothSigned},
-		"restored":    {"copied", precommit, bothHeld},
-		"rolled back": {"", chain.Position{Height: 4, Step: chain.StepPrevote}, bothHeld},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, largePower)
-			cluster := n.startGenerated(3)
-			replica := n.restartCluster(cluster, copyDisks(cluster), setup.restoreSign).Replicas[0]
-			n.showChain(replica, 3)
-			replica.ObserveHalt(n.Now, testKey.ChainID, 3, map[chain.PublicKey]chain.Position{testKey.PublicKey: setup.shown})
-			require.Equal(t, setup.expected, n.voteAt(replica, 4, polkaBlock))
-		})
-	}
-}
-
-func TestReferenceGrantsNothingBesideAnotherCopy(t *testing.T) {
-	for _, absentCount := range []int{1, 5, 2 * lease.Length} {
-		n := newNetwork(t, smallPower)
-		first := n.startGenerated(3)
-		disks := copyDisks(first)
-		n.stopCluster(first)
-		n.followChain(maxClaimLength+5, n.startImported("second"))
-		n.followChain(absentCount)
-		replica := n.startCopy(first, disks, "").Replicas[0]
-		n.showChain(replica, n.height)
-		replica.ObserveHalt(n.Now, testKey.ChainID, n.height, nil)
-		require.NotEqual(t, bothSigned, n.voteAt(replica, n.height+1, nilBlock), "absentCount=%d", absentCount)
-	}
-}
-
-func TestReferenceRestoresOnlyRestOfLastLease(t *testing.T) {
-	n := newNetwork(t, smallPower)
-	cluster := n.startGenerated(3)
-	cluster = n.restartCluster(cluster, copyDisks(cluster), "")
-	n.showChain(cluster.Replicas[0], 3)
-	cluster.Replicas[0].ObserveHalt(n.Now, testKey.ChainID, 3, nil)
-	require.Equal(t, lease.Range{First: 4, Last: 2 + lease.Length}, n.getStatus(cluster).Lease.Held)
-}
-
 func TestCopyDoesNotClaimWithinFirstLease(t *testing.T) {
 	for _, floor := range []lease.ClaimFloor{{IsPending: true}, lease.NewClaimFloor(15 + lease.Length)} {
 		n := newNetwork(t, smallPower)
@@ -402,27 +356,6 @@ func TestVoteSurvivesLostLogBesideReplicaThatSkippedIt(t *testing.T) {
 		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
 		require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock), "lostIndex=%d", lostIndex)
 		require.Len(t, n.signed[prevote], 1)
-	}
-}
-
-func TestReferenceWaitsForNodesOfEveryReplica(t *testing.T) {
-	for height, expected := range map[int64][2]protocol.Outcome{3: bothSigned, 4: bothRefused} {
-		n := newNetwork(t, largePower)
-		cluster := n.startGenerated(3)
-		replicas := n.restartCluster(cluster, copyDisks(cluster), "").Replicas
-		replicas[0].SetAttachedReplicas(map[protocol.KeyID][3]bool{testKey.ID(): {1: true}})
-		n.showChain(replicas[0], 3)
-		replicas[0].ObserveHalt(n.Now, testKey.ChainID, 3, nil)
-		for _, replica := range replicas[:witnessIndex] {
-			require.Equal(t, bothRefused, n.voteAt(replica, 4, polkaBlock), "a held node shows no votes")
-		}
-		shown := chain.Position{Height: height, Step: chain.StepPrevote}
-		votes := map[chain.PublicKey]lease.Halt{testKey.PublicKey: {Height: 3, Shown: shown, CoversEveryNode: true}}
-		replicas[1].ObserveNodeVotes(n.Now, testKey.ChainID, votes)
-		replicas[1].Step()
-		n.Settle()
-		replicas[0].ObserveHalt(n.Now, testKey.ChainID, 3, nil)
-		require.Equal(t, expected, n.voteAt(replicas[0], 4, polkaBlock))
 	}
 }
 

@@ -93,8 +93,6 @@ type View struct {
 	IsValidator bool  `json:"validator,omitempty"`
 	// PresentHeight is that of the last observed commit with the key's precommit, by any copy, or zero.
 	PresentHeight int64 `json:"present_height,omitempty"`
-	// LeaseHeight is the same for tagged precommits.
-	LeaseHeight int64 `json:"lease_height,omitempty"`
 	// IsBlocked means that the chain cannot commit without keys of this cluster that have no lease.
 	IsBlocked bool `json:"blocked,omitempty"`
 	// These three are those of the Observation.
@@ -135,11 +133,8 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	}
 	h.polka = observation.Polka
 	for _, commit := range observation.Commits {
-		if precommit := commit.Precommits[key]; precommit.IsPresent {
+		if commit.Precommits[key].IsPresent {
 			h.view.PresentHeight = commit.Height
-			if precommit.IsTagged() {
-				h.view.LeaseHeight = commit.Height
-			}
 		}
 	}
 	if h.epochConfig.Epoch == 0 {

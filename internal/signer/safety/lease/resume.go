@@ -40,55 +40,13 @@ type Halt struct {
 func (h *Holder) ResumeKey(resume Resume) error {
 	if resume.Halt != nil {
 		h.statedHeight = resume.Halt.Height
-		lastHeight, previous := h.getView().Height+Length, h.terms.Held
-		err := h.grantAfterHalt(*resume.Halt, lastHeight)
-		if h.terms.Held != previous {
-			h.terms.ResumedLeaseEnd = lastHeight
-		}
-		return err
+		return h.grantAfterHalt(*resume.Halt)
 	}
 	if h.terms.Stop.IsActive() {
 		// The other signer may have precommitted the next height before it was stopped.
 		h.terms.Stop.ClearedHeight = max(h.terms.Stop.Height, h.getView().Height+1)
 	}
 	return nil
-}
-
-// ObserveNodeVotes takes what the nodes of this replica show of a halt, for ObserveHalt on any replica.
-func (h *Holder) ObserveNodeVotes(votes Halt) {
-	if !h.IsLeased(h.getView().Height + 1) {
-		h.nodeVotes = votes
-	}
-}
-
-// ObserveHalt takes the height of a halt from a reference RPC, in place of an operator. It needs intact logs on a
-// majority, which then hold every signature, and no vote on the network that contradicts them.
-func (h *Holder) ObserveHalt(halt Halt) {
-	isUnread := h.replica.HasNodes
-	for index, message := range h.listReplicas {
-		if votes := message.NodeVotes; votes.CoversEveryNode && votes.Height == halt.Height {
-			isUnread[index] = false
-			halt.Shown = getLater(halt.Shown, votes.Shown)
-			halt.ShownLock = halt.ShownLock.Merge(votes.ShownLock)
-		}
-	}
-	halt.CoversEveryNode = isUnread == [maxReplicas]bool{}
-	if h.MayObserveHalt() && halt.Shown.Compare(h.findHighestMark()) <= 0 {
-		// If the grant is refused, the status still names the command that resumes the key.
-		_ = h.grantAfterHalt(halt, h.getView().LeaseHeight+Length)
-	}
-}
-
-// MayObserveHalt reports whether ObserveHalt could grant a lease.
-func (h *Holder) MayObserveHalt() bool {
-	if h.epochConfig.Epoch == 0 || h.terms.Stop.IsActive() || !h.view.IsValidator || h.IsLeased(h.view.Height+1) {
-		return false
-	}
-	// Nobody states that no other copy runs. So the grant is only the rest of the lease from the key's last commit, in
-	// which no copy can claim, and a mark above that commit shows that the lease was this cluster's.
-	view := h.getView()
-	ownsLastLease := view.LeaseHeight > 0 && view.LeaseHeight < h.findHighestMark().Height
-	return ownsLastLease && newLeaseAfter(view.LeaseHeight).Contains(view.Height+1) && h.hasIntactLogs()
 }
 
 // collectLogs returns the logs of the live replicas. One that ends below a vote on the network, such as that at shown,
@@ -126,11 +84,13 @@ func (h *Holder) hasIntactLogs() bool {
 // hasCompleteLogs reports whether the live replicas hold every signature of the key, as far as anything shows. Each is
 // in the logs of a majority, so one at shown or in a commit that a complete majority lacks reveals a rollback.
 //
-// A launch needs no logs: the chain has no block, and no log, node or claim floor shows a vote of the key.
+// A key that has arrived without a history can launch a chain: that has no block, and no log, node or claim floor shows
+// a vote of the key. An activated or recovered key had logs, which may have held a vote of the first height.
 func (h *Holder) hasCompleteLogs(shown chain.Position) bool {
 	view := h.getView()
 	firstPrevote := chain.Position{Height: view.Height + 1, Step: chain.StepPrevote}
-	if !view.HasBlocks && getLater(shown, h.findHighestMark()).Compare(firstPrevote) < 0 &&
+	isFirstLaunch := view.IsKnown && !view.HasBlocks && !h.replica.IsActivated && !h.replica.Log.IsRecovering
+	if isFirstLaunch && getLater(shown, h.findHighestMark()).Compare(firstPrevote) < 0 &&
 		!h.replica.ClaimFloor.isAboveChain(view.Height) {
 		return true
 	}
@@ -163,7 +123,7 @@ func (h *Holder) isEpochDurable() bool {
 	}))
 }
 
-func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
+func (h *Holder) grantAfterHalt(halt Halt) error {
 	view := h.getView()
 	all, intact := h.collectLogs(halt.Shown)
 	boundary, hasGap := planBoundary(all, intact, view.Height+1, halt.Shown)
@@ -196,6 +156,7 @@ func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 	}
 	// The next commit may hold a precommit of an earlier epoch.
 	stop := h.terms.Stop.merge(Stop{ClearedHeight: view.Height + 1})
-	h.terms = h.terms.Merge(Terms{Held: Range{view.Height + 1, lastHeight}, Stop: stop, Boundary: boundary})
+	held := newLeaseAfter(view.Height)
+	h.terms = h.terms.Merge(Terms{Held: held, ResumedLeaseEnd: held.Last, Stop: stop, Boundary: boundary})
 	return nil
 }

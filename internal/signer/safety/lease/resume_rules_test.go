@@ -74,6 +74,19 @@ func TestLaunchWithoutLogsNeedsLowClaimFloor(t *testing.T) {
 	}
 }
 
+func TestKeyThatHadLogsCannotLaunchWithoutThem(t *testing.T) {
+	for name, prepare := range map[string]func(*Replica){
+		"activated": func(replica *Replica) { replica.IsActivated = true },
+		"recovered": func(replica *Replica) { replica.Log.IsRecovering = true },
+	} {
+		f := newFixture(1, 1)
+		f.replica.Log.IsIntact = false
+		prepare(&f.replica)
+		f.ObserveChain(ownKey, &Observation{})
+		require.ErrorIs(t, f.ResumeKey(Resume{Halt: &Halt{CoversEveryNode: true}}), ErrLogsIncomplete, name)
+	}
+}
+
 func TestResumeOfExpiredLeaseNeedsOnlyOwnLog(t *testing.T) {
 	for lockHeight, isLockKept := range map[int64]bool{haltedHeight: false, haltedHeight + 1: true} {
 		f := newHalted()
@@ -85,48 +98,6 @@ func TestResumeOfExpiredLeaseNeedsOnlyOwnLog(t *testing.T) {
 		require.NoError(t, f.ResumeKey(Resume{Halt: &Halt{Height: haltedHeight + 1}}), "a repetition needs nothing")
 		require.ErrorContains(t, f.ResumeKey(Resume{Halt: &Halt{Height: haltedHeight + 2}}), "the stated height")
 	}
-}
-
-func TestReferenceResumesOnlyOwnLastLease(t *testing.T) {
-	for name, prepare := range map[string]func(*fixture){
-		"stopped key":        func(f *fixture) { f.terms.Stop.Height = 20 },
-		"no epoch":           func(f *fixture) { f.epochConfig.Epoch = 0 },
-		"no validator":       func(f *fixture) { f.view.IsValidator = false },
-		"current lease":      func(f *fixture) { f.terms.Held = Range{haltedHeight + 1, haltedHeight + 1} },
-		"another's lease":    func(f *fixture) { f.view.LeaseHeight = haltedHeight - 1 },
-		"expired lease":      func(f *fixture) { f.view.LeaseHeight = haltedHeight - Length },
-		"no precommit":       func(f *fixture) { f.view.LeaseHeight, f.view.Height = 0, 5 },
-		"logs without lease": func(f *fixture) { f.editPeers(func(peer *Message) { peer.Log.IsIntact = false }) },
-	} {
-		f := newHalted()
-		prepare(f)
-		require.False(t, f.MayObserveHalt(), name)
-	}
-	for name, prepare := range map[string]func(*fixture, *Halt){
-		"resumed":         func(*fixture, *Halt) {},
-		"another's lease": func(f *fixture, _ *Halt) { f.view.LeaseHeight = haltedHeight - 1 },
-		"votes of another height": func(f *fixture, _ *Halt) {
-			f.replica.HasNodes[1], f.peers[1].NodeVotes = true, Halt{Height: haltedHeight - 1, CoversEveryNode: true}
-		},
-		"unread node": func(f *fixture, _ *Halt) {
-			f.replica.HasNodes[1], f.peers[1].NodeVotes.Height = true, haltedHeight
-		},
-	} {
-		f, halt := newHalted(), Halt{Height: haltedHeight}
-		prepare(f, &halt)
-		f.ObserveHalt(halt)
-		require.Equal(t, name == "resumed", f.IsLeased(haltedHeight+1), name)
-	}
-	f := newHalted()
-	f.terms.Held = Range{1, 2}
-	f.ObserveHalt(Halt{Height: haltedHeight, Shown: newPrevote(haltedHeight+1, 0)})
-	require.False(t, f.IsLeased(haltedHeight+1), "the network has a vote that the log lacks")
-}
-
-func TestKeyWithLeaseKeepsNoNodeVotes(t *testing.T) {
-	f := newIncumbent(20).observeCommits(".")
-	f.ObserveNodeVotes(Halt{Height: 22})
-	require.Zero(t, f.GetMessage().NodeVotes)
 }
 
 func TestResumeWithoutStopClearsNoHeight(t *testing.T) {

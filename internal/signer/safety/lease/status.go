@@ -3,6 +3,8 @@ package lease
 import (
 	"cmp"
 	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // Status is one replica's state of a key's lease.
@@ -15,6 +17,9 @@ type Status struct {
 	IsCurrent bool `json:"current"`
 	Stop      Stop `json:"stop,omitzero"`
 	View      View `json:"chain,omitzero"`
+	// HasCompleteLogs means that the key has a current lease, or that a majority of the logs is complete. Release 0.4.0
+	// never sets it.
+	HasCompleteLogs bool `json:"complete_logs,omitempty"`
 	// IsIdle means that the RPCs show no recent precommit of the key, or that this replica's nodes are behind.
 	IsIdle bool `json:"idle,omitempty"`
 	// FirstLeaseEnd is set once the first lease of a generated key has an end, for its ClaimFloor.
@@ -57,6 +62,7 @@ func (h *Holder) GetStatus() Status {
 		height = max(h.replica.Log.HighWaterMark.Height+1, h.terms.Held.First)
 	}
 	status.IsCurrent = h.IsLeased(max(height, h.heldHeight)) || h.terms.isUnbounded() && h.heldHeight == 0
+	status.HasCompleteLogs = status.IsCurrent || h.hasCompleteLogs(chain.Position{})
 	status.IsIdle = h.view.AreNodesBehind ||
 		status.View.IsKnown && (!status.View.IsValidator || status.View.PresentHeight == 0)
 	if h.replica.IsRetired {
@@ -84,6 +90,9 @@ var StaleViewFence = Fence{
 	Missing: "a lease, and the view of the chain is stale",
 	Remedy:  "Let the node catch up, or attach a faster RPC server with `haltsafe signer attach --rpc URL`",
 }
+
+// NeverResetCondition is what an operator must know of a key whose home predates its chain.
+const NeverResetCondition = "that the chain has never restarted at lower heights under its ID since the key was created"
 
 // Fence says what a key lacks, what supplies it, and the arguments of the haltsafe command that does so, if any.
 type Fence struct{ Missing, Remedy, Command string }
@@ -152,6 +161,12 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 			Missing: "a lease, and the chain is waiting for this cluster's keys",
 			Remedy:  fmt.Sprintf("The chain is at block %d: %s", height, confirmHalt),
 			Command: resumeAtHeight,
+		}
+	case h.replica.ClaimFloor.IsPending && !status.HasCompleteLogs:
+		return &Fence{
+			Missing: "a lease, and neither the logs nor this home show for which blocks the key has signed",
+			Remedy:  "Make sure that no other copy of the key runs, and " + NeverResetCondition,
+			Command: resume + " --never-reset",
 		}
 	case h.replica.ClaimFloor.IsPending:
 		return &Fence{
