@@ -39,9 +39,10 @@ move_key_to_signer() {
 move_key_to_files() {
   run_admin key export validator0 --format cometbft --key-file "$output_directory/validator0.key.json" \
     --state-file "$output_directory/validator0.state.json"
-  run_admin signer detach --key validator0
-  run_admin signer backup --output "$output_directory/removed.backup"
-  run_admin key remove validator0 --yes --backup "$output_directory/removed.backup"
+  # The new chain needs a cluster that has not had the key.
+  stop_processes TERM signer-{a,b,w}
+  mv "$output_directory"/{signer,former-signer}
+  create_signer
   set_privval_address ""
 }
 

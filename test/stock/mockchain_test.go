@@ -80,6 +80,7 @@ func (n *mockNetwork) signFirstBlocks(key chain.PublicKey, replica string) {
 	// The first lease has begun at block 1, and its claim floor is stored.
 	n.waitForRegistry(`"height": 13`)
 	require.Equal(n.t, 3, n.followChain(3))
+	n.waitForRegistry(`"verified_hash"`)
 }
 
 func newVote(step cmtproto.SignedMsgType, height int64, round int32, block chain.BlockID) *cmtproto.Vote {

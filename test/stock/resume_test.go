@@ -23,6 +23,7 @@ var resumeTests = map[string]func(*mockNetwork){
 	"PendingFloorDelaysClaimAfterRecovery": delayClaimAfterRecovery,
 	"FloorOfResumeSurvivesRestore":         restoreAfterResume,
 	"ResetChainGetsNoVoteAfterLostLogs":    resetChainAndLoseLogs,
+	"RecoveryWithoutBlockNeedsStatement":   recoverWithoutBlockHash,
 	"RecoveryToResetChainIsRefused":        recoverToResetChain,
 	"TrustRPCFollowsRelaunchAboveRoot":     relaunchAboveRoot,
 	"LaunchAboveRootNeedsTrustRPC":         launchAboveRoot,
@@ -108,13 +109,29 @@ func recoverToResetChain(n *mockNetwork) {
 	n.waitForReplicas("cluster")
 	n.killReplicas(replicaNames...)
 	n.startCluster("next")
-	n.createChain(n.parseKey(n.Run("haltsafe key generate other --home next/admin --chain-id $CHAIN_ID --stock")), 3)
+	n.createChain(n.parseKey(n.Run("haltsafe key generate other --home next/admin --chain-id $CHAIN_ID --stock")), 5)
 	n.Run("haltsafe signer attach --home next/admin --key other --replica a --privval " + n.startProbe().address +
 		" --rpc " + n.rpcURL)
 	shell.WaitUntil(n.t, "the target has a root", func() bool {
 		return strings.Contains(n.Run("cat next/a/config/registry.json"), `"validators"`)
 	})
 	n.requireFailure("haltsafe signer recover --home cluster/admin --to next/admin --prepare", "is not the verified one")
+}
+
+// recoverWithoutBlockHash uses an admin home as release 0.4.0 has written it, whose claim floor is not pending.
+func recoverWithoutBlockHash(n *mockNetwork) {
+	n.startSigning()
+	n.waitForReplicas("cluster")
+	n.killReplicas(replicaNames...)
+	n.startCluster("next")
+	const recoverScript = "haltsafe signer recover --home cluster/admin --to next/admin --prepare"
+	n.Run(`sed -i /verified_hash/d cluster/admin/config/registry.json; ` + recoverScript + "; " + recoverScript)
+	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+	require.Zero(n.t, n.followChain(30))
+	require.ErrorContains(n.t, n.resumeKeys("next"), "add --never-reset")
+	require.NoError(n.t, n.resumeKeys("next", "--never-reset"))
+	n.Run(recoverScript)
+	n.requireClaim()
 }
 
 func relaunchAboveRoot(n *mockNetwork) {

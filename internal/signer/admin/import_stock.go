@@ -78,6 +78,13 @@ func (a *Admin) planStockArrivals(
 		}
 		next.copyStopHeight(current, key, arrival.source.StopHeights[key.ID()])
 		root := arrival.source.StockRoots[key.ChainID]
+		if isRecovery && isNewOrExported(key) && root.BlockHash.IsZero() {
+			// Nothing would tell the key's chain from one that was reset under its ID.
+			floor := current.ClaimFloors[key.ID()]
+			next.ClaimFloors[key.ID()] = lease.ClaimFloor{
+				Revision: floor.Revision + 1, IsPending: true, Height: max(floor.Height, next.ClaimFloors[key.ID()].Height),
+			}
+		}
 		sourceRoots[key.ChainID], needsUpgrade = root, needsUpgrade || !root.BlockHash.IsZero()
 	}
 	if !needsEveryReplica {
@@ -93,6 +100,9 @@ func (a *Admin) planStockArrivals(
 	}
 	return a.planStockRoots(ctx, next, arrivals, sourceRoots)
 }
+
+// isNewOrExported reports whether no earlier attempt has completed the arrival of key, an entry of planImport.
+func isNewOrExported(key registry.Key) bool { return key.Revision == 0 || key.Export != nil }
 
 // checkFileExport refuses a recovery or reuse of a key that target has exported to a file, whose signer may still run.
 func (s stockArrival) checkFileExport(target registry.Cluster) error {

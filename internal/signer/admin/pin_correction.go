@@ -43,7 +43,7 @@ func (r chainRecords) matchesMajority(key registry.Key, matches func(*protocol.K
 // checkNoBlock returns nil only if the records prove that the pinned genesis has had no block with these keys.
 func (r chainRecords) checkNoBlock() error {
 	if height := r.contents.TrustRoots[r.chainID].Height; height > 1 {
-		return fmt.Errorf("the trust root shows a block at height %d", height-1)
+		return fmt.Errorf("the trust root is at height %d, which shows a block unless that is the initial height", height)
 	}
 	for id, key := range r.contents.Keys {
 		switch {

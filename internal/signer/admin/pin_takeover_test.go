@@ -80,3 +80,25 @@ func TestKeyWithMarkAtInitialHeightJoinsFromLaterHeader(t *testing.T) {
 	require.ErrorContains(t, pinAtHeight(100), "above every mark")
 	require.NoError(t, pinAtHeight(101))
 }
+
+func TestUsedStockKeyIsNotImportedAsNativeKey(t *testing.T) {
+	privateKey, err := keystore.NewPrivateKey(make([]byte, 32))
+	require.NoError(t, err)
+	imported := KeyImport{KeySpec: KeySpec{Name: "key", ChainID: testChainID}, PrivateKey: privateKey}
+	for _, use := range []string{"none", "export", "attachment"} {
+		key, contents := imported.newKey(privateKey.GetPublicKey()), (&registry.Registry{}).NewChange()
+		key.Stock, key.Removed = true, true
+		switch use {
+		case "export":
+			key.Export = &registry.Export{}
+		case "attachment":
+			contents.Attachments["a"] = registry.Attachment{Key: key.ID(), Removed: true}
+		}
+		contents.Keys[key.ID()] = key
+		if _, _, err := planImport(contents, []KeyImport{imported}); use == "none" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "into another cluster", use)
+		}
+	}
+}

@@ -145,13 +145,17 @@ func mayHaveSigned(contents *registry.Registry, key registry.Key) bool {
 			return true
 		}
 	}
+	// A key that is not activated came without its history.
+	return wasAttached(contents, key) || !key.Activated
+}
+
+func wasAttached(contents *registry.Registry, key registry.Key) bool {
 	for _, attachment := range contents.Attachments {
 		if attachment.Key == key.ID() {
 			return true
 		}
 	}
-	// A key that is not activated came without its history.
-	return !key.Activated
+	return false
 }
 
 // checkRemovable fails if a removal would stop the key or, without hasCopy, might destroy a validator's last copy.

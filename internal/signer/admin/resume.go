@@ -126,15 +126,17 @@ func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []r
 		return ResumeResult{}, fmt.Errorf("%d keys may have another signer, so name each that has none: --key %s",
 			len(affectedNames), strings.Join(affectedNames, " --key "))
 	}
+	current, next := a.GetRegistry(), a.newChange()
 	for _, key := range pendingKeys {
-		// A pending floor predates the chain's trust root, so only the logs could show a former chain.
+		next.raiseClaimFloor(current, key.ID(), lease.NewClaimFloor(current.ClaimFloors[key.ID()].Height))
+		// A pending floor comes without a block of the chain, so only the logs could show a former one.
 		if !spec.WasNeverReset && !hasCompleteLogs(statuses[key.ID()]) {
 			return ResumeResult{}, fmt.Errorf("neither the logs nor this home show for which blocks key %q has signed, so "+
 				"it stays fenced: add --never-reset to state %s; a false statement allows double signatures",
 				key.Name, lease.NeverResetCondition)
 		}
 	}
-	if err := a.raiseClaimFloors(ctx, pendingKeys, lease.NewClaimFloor(0)); err != nil {
+	if err := a.publishChange(ctx, next); err != nil {
 		return ResumeResult{}, err
 	}
 	return a.sendResume(ctx, spec, keys, nil)

@@ -69,8 +69,8 @@ func (c *change) setStopHeight(current *registry.Registry, id protocol.KeyID, st
 // copyStopHeight takes stop from the source of key. The revision moves with the key, so that a repeated migration or
 // recovery copies a later change of the source, and keeps a later change of the target.
 func (c *change) copyStopHeight(current *registry.Registry, key registry.Key, stop protocol.StopHeight) {
-	own, isFirstAttempt := current.StopHeights[key.ID()], key.Revision == 0 || key.Export != nil
-	if stop != own && (isFirstAttempt || stop.Revision >= own.Revision) {
+	own := current.StopHeights[key.ID()]
+	if stop != own && (isNewOrExported(key) || stop.Revision >= own.Revision) {
 		stop.Revision = max(stop.Revision, own.Revision+1)
 		c.StopHeights[key.ID()] = stop
 	}

@@ -33,8 +33,9 @@ type TrustRoot struct {
 	// Revision counts the times that the administrator has discarded the validators, or has moved a key here.
 	Revision uint64 `json:"revision"`
 	Height   int64  `json:"height,omitempty"`
-	// BlockHash is zero if a release up to 0.4.0 has written the root, or was connected at the time. Its JSON name
-	// sorts after that of Validators, so that it wins the merge against a copy from which that release has dropped it.
+	// BlockHash is zero for a chain's first block, and if a release up to 0.4.0 has written the root or was connected at
+	// the time. Its JSON name sorts after that of Validators, so that it wins the merge against a copy from which that
+	// release has dropped it.
 	BlockHash chain.Hash `json:"verified_hash,omitzero"`
 	// Validators is empty until an RPC has shown a block, whose validators are then trusted.
 	Validators validatorSet `json:"validators,omitempty"`
@@ -76,8 +77,12 @@ func (w *Watcher) takeNewTrustRoot() *TrustRoot {
 	if w.trusted.getHeight() <= w.root.Height || time.Since(w.rootSaveTime) < rootSaveInterval {
 		return nil
 	}
-	w.rootSaveTime = time.Now()
-	return &TrustRoot{w.root.Revision, w.trusted.height, chain.Hash(w.trusted.header.Hash()), w.trusted.validators}
+	root := &TrustRoot{Revision: w.root.Revision, Height: w.trusted.height, Validators: w.trusted.validators}
+	// Every launch from one genesis file can have the same first block, so the next block replaces that at once.
+	if !w.trusted.header.LastBlockID.IsZero() {
+		root.BlockHash, w.rootSaveTime = chain.Hash(w.trusted.header.Hash()), time.Now()
+	}
+	return root
 }
 
 // checkHeight fails if a chain that ends at latestHeight lacks the root's block.

@@ -48,6 +48,7 @@ func (r *recorder) ObserveChain(_ string, observation *lease.Observation) {
 
 func (r *recorder) SaveProgress(_ string, root *chainwatch.TrustRoot) {
 	if root != nil {
+		r.SetTrustRoot(*root)
 		r.roots <- *root
 	}
 }
@@ -141,6 +142,17 @@ func TestStoredRootRejectsAnotherChainAndSurvivesTurnover(t *testing.T) {
 	require.Contains(t, problem, "--trust-rpc")
 	restarted.SetTrustRoot(chainwatch.TrustRoot{Revision: 1})
 	restarted.requireHeight(t, 1_000_019)
+}
+
+func TestFirstBlockIsNoLastingRoot(t *testing.T) {
+	stock := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(90))
+	stock.AddBlocks(1)
+	watcher := startWatcher(t, stock.StartServer(nil), chainwatch.TrustRoot{})
+	require.Zero(t, (<-watcher.roots).BlockHash)
+	stock.AddBlocks(1)
+	root := <-watcher.roots
+	require.EqualValues(t, 2, root.Height)
+	require.NotZero(t, root.BlockHash)
 }
 
 func TestRelaunchAboveStoredRootIsNotFollowed(t *testing.T) {

@@ -148,9 +148,10 @@ func (t Terms) isUnbounded() bool { return t.IsGenerated && t.FirstLeaseEnd == 0
 // that of a resume, or the heights up to an imported mark. It is part of the configuration, and so of every backup. The
 // zero value allows any claim.
 type ClaimFloor struct {
-	// Revision counts the times that the administrator has lowered the floor, after a reset of the chain.
+	// Revision counts the times that the administrator has made the floor pending again or, up to 0.4.0, lowered it.
 	Revision uint64 `json:"revision,omitempty"`
-	// IsPending means that the key was generated, and that the end of its first lease is not known.
+	// IsPending means that the key was generated, and that the end of its first lease is not known; or that it was
+	// recovered from a home that names no block of its chain.
 	IsPending bool `json:"pending,omitempty"`
 	// Height is the lowest at which the key may claim.
 	Height int64 `json:"height,omitempty"`
