@@ -55,7 +55,7 @@ type MissedBlocks struct {
 // NodeState says whether a node could cast a key's next vote.
 type NodeState string
 
-// The states of a node. Release 0.3.0 reports none, which reads as NodeUnknown.
+// The states of a node.
 const (
 	NodeUnknown NodeState = ""
 	// NodeCurrent means that the node is near the chain's height, and has shown whether the chain is live.
@@ -131,7 +131,7 @@ type KeyStatus struct {
 	FirstClaim *FirstClaim `json:"first_claim,omitempty"`
 	StockStatus
 	NodeCount int `json:"node_count"`
-	// Nodes are those that NodeCount counts. Nodes do not get them, and release 0.3.0 reports none.
+	// Nodes are those that NodeCount counts. Nodes do not get them.
 	Nodes []NodeProgress `json:"nodes,omitempty"`
 	// NodeState is that of the most advanced Haltsafe node that is connected to this replica. Nodes do not get it.
 	NodeState NodeState `json:"node_state,omitempty"`

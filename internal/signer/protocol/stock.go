@@ -64,6 +64,9 @@ type StopHeight struct {
 	IsLifted bool `json:"lifted,omitempty"`
 }
 
+// Excludes reports whether the key may not sign height.
+func (s StopHeight) Excludes(height int64) bool { return s.GetLimit() > 0 && height > s.GetLimit() }
+
 // GetLimit returns the last height that the key may sign, or zero for none.
 func (s StopHeight) GetLimit() int64 {
 	if s.IsLifted {

@@ -105,6 +105,10 @@ func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *pro
 		r.refuseVote(key, sender, vote, decision.Refusal)
 		return
 	}
+	// The sender may have been restored from before the stop height. A refusal would close the slot beyond a lift.
+	if key.stopHeight.Excludes(vote.Height) {
+		return
+	}
 	if key.Stock && key.getLockRule().HasMissedLock(&vote.AcceptRequest) {
 		r.refuseVote(key, sender, vote, protocol.OutcomeLocked)
 		return

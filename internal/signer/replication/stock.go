@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -24,15 +25,22 @@ func (stockPolicy) validateRequest(request *request) error {
 	}
 	request.Needs = protocol.Ranks{}
 	request.key.holder.NoteRequest(request.StockNode, request.Message)
-	return validateExtension(request)
+	return cmp.Or(validateExtension(request), request.checkStopHeight())
+}
+
+func (q *request) checkStopHeight() error {
+	if stop := q.key.stopHeight; stop.Excludes(q.Height) {
+		return fmt.Errorf("the key's stop height is %d", stop.Height)
+	}
+	return nil
 }
 
 // admitRequest applies the lease, and the choice of the active node, to a request that a member could accept.
 // With false it has answered or deferred the request.
 func (r stockPolicy) admitRequest(request *request) bool {
-	if limit := request.key.stopHeight.GetLimit(); limit > 0 && request.Height > limit {
-		reason := fmt.Sprintf("the key's stop height is %d", limit)
-		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: reason})
+	// A deferred request may be older than the stop height.
+	if err := request.checkStopHeight(); err != nil {
+		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: err.Error()})
 		return false
 	}
 	holder := r.refreshHolder(request.key)

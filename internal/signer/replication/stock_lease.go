@@ -284,7 +284,7 @@ func (r *Replica) noteMissedCommits(key *keyState, commits []lease.Commit) {
 		if precommit, isValidator := commit.Precommits[key.PublicKey]; !isValidator || precommit.IsPresent {
 			continue
 		}
-		if limit := key.stopHeight.GetLimit(); limit > 0 && commit.Height > limit {
+		if key.stopHeight.Excludes(commit.Height) {
 			continue
 		}
 		reason := stockMissReasons[key.misses.findCause(commit.Height)]

@@ -77,6 +77,26 @@ func TestRacingStockNodesAgreeOnActiveNode(t *testing.T) {
 	requireOutcome(t, protocol.OutcomeClosed, ask(b, newStockVote(1, chain.StepPrevote, 2)))
 }
 
+func TestPeersEnforceStopHeightThatKeyHolderLacks(t *testing.T) {
+	world, _, a, b, w := startTrio(t, stockKey)
+	setStopHeight := func(height int64, processes ...*signertest.Process) {
+		for _, process := range processes {
+			process.SetStopHeights(map[protocol.KeyID]protocol.StopHeight{stockKey.ID(): {Height: height}})
+		}
+	}
+	setStopHeight(1, b, w)
+	requireStockSigned(t, a, newStockVote(1, chain.StepPrevote, 1))
+	request := newStockVote(2, chain.StepPrevote, 1)
+	result := ask(a, request)
+	world.Advance(time.Second)
+	requireUnsigned(t, result)
+	setStopHeight(1, a)
+	requireOutcome(t, protocol.OutcomeRefused, ask(a, request))
+
+	setStopHeight(0, a, b, w)
+	requireStockSigned(t, a, request)
+}
+
 func newNilPrevote(height int64, node uint64) protocol.VoteRequest {
 	request := newStockVote(height, chain.StepPrevote, node)
 	request.Block = chain.BlockID{Time: request.Block.Time}

@@ -66,6 +66,6 @@ func (c *extensionClient) handleReply(reply *protocol.VoteReply) {
 			Extension: chain.Extension{Data: pending.data, Signature: *reply.ExtensionSignature},
 		})
 	case reply.Outcome == protocol.OutcomeRefused:
-		c.ReportError(fmt.Errorf("a replica refused a vote extension, which needs release 0.4.0: %s", reply.Reason))
+		c.ReportError(fmt.Errorf("a replica refused a vote extension, which needs release 0.5.0: %s", reply.Reason))
 	}
 }
