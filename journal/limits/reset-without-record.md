@@ -8,7 +8,8 @@ admin home that never pinned the former genesis. It signs its old heights again.
 **Why no fix is possible:** That file or home, the new genesis and every message of the new chain equal those of a run in which the former
 chain never existed. There the key must sign. The two votes conflict because CometBFT's sign bytes, which light clients verify, name only the chain ID.
 
-**Test:** `test/known/reset_without_record.py`. A home or record that names the former genesis [is refused](../decisions/one-genesis-per-chain-id.md).
+**Test:** `test/known/reset_without_record.py`. A home or record that names the former genesis [is refused](../decisions/one-genesis-per-chain-id.md),
+and so is [a recovery from one that names none](../bugs/home-that-names-no-chain.md). The tests show an import with `--no-history`.
 
 **CometBFT keys:** The same holds for a home that names no block of the former chain (`test/known/stock_reset_without_root.py`). It also holds if the new chain
 has passed that block and its RPC has pruned it: the home, the lost logs and the RPC's headers then equal those of a restore on the original chain.

@@ -377,6 +377,9 @@ func hasCompleteRecord(key registry.Key, status *protocol.KeyStatus) bool {
 	case status.Retired:
 		// Only an export that has passed this check retires an activated key.
 		return key.Activated && status.IsRecordComplete
+	case key.Activated && status.Lease.HasCompleteLogs && status.HighWaterMark == chain.Position{}:
+		// A key that has never signed cannot get a lease without a node.
+		return true
 	}
 	// A key that is no validator has no fence, whatever its record.
 	return status.IsRecordComplete || status.Fence == nil && status.State > protocol.StateRestored

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -27,10 +29,30 @@ func TestLogsStayCompleteOnlyIfNoExportWasSent(t *testing.T) {
 		spec := ResumeSpec{ChainID: testChainID, Keys: []string{"moved"}, WasNeverReset: mayBeSent}
 		_, err = source.admin.ResumeKeys(t.Context(), spec)
 		require.NoError(t, err)
-		source.waitUntil("every replica has joined an epoch", func() bool {
-			statuses := source.admin.readStatuses(t.Context(), keys...)[keys[0].ID()]
-			return len(statuses) > 0 && statuses[0].LiveMembers == len(testReplicaNames) && statuses[0].Lease.IsEpochDurable
-		})
+		source.waitUntilJoined(keys[0])
 		require.Equal(t, !mayBeSent, hasCompleteLogs(source.admin.readStatuses(t.Context(), keys...)[keys[0].ID()]))
 	}
+}
+
+func TestUnusedKeyMigratesAfterRestart(t *testing.T) {
+	t.Parallel()
+	source, target := startTestCluster(t), startTestCluster(t)
+	key := source.generateKey("spare")
+	source.waitUntilReady()
+	source.stopReplicas(testReplicaNames...)
+	for _, name := range testReplicaNames {
+		source.startReplica(name, source.join(name))
+	}
+	source.waitUntilJoined(key)
+	require.NoError(t, MigrateKeys(t.Context(), source.admin, target.admin, MigrateOptions{Keys: []string{"spare"}}))
+}
+
+func (c *testCluster) waitUntilJoined(key registry.Key) {
+	isPartial := func(status *protocol.KeyStatus) bool {
+		return status.LiveMembers < len(testReplicaNames) || !status.Lease.IsEpochDurable
+	}
+	c.waitUntil("every replica has joined an epoch", func() bool {
+		statuses := c.admin.readStatuses(c.t.Context(), key)[key.ID()]
+		return len(statuses) == len(testReplicaNames) && !slices.ContainsFunc(statuses, isPartial)
+	})
 }
