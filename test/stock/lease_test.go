@@ -324,7 +324,7 @@ func (n *mockNetwork) startRPCWithPeerPort(peerAddress string) (url string) {
 
 // waitForRelayedPrecommit attaches a node that asks for nothing, so that only a relay dials its peer port.
 func (n *mockNetwork) waitForRelayedPrecommit() {
-	peerPort, err := net.Listen("tcp", n.GetHost(0)+":0")
+	peerPort, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(n.t, err)
 	defer peerPort.Close()
 	var isDialed atomic.Bool

@@ -39,6 +39,7 @@ func TestRecoveryWaitsForAttachedKeyThatIsReused(t *testing.T) {
 	n.killCluster("cluster")
 	const recoverScript = "haltsafe signer recover --home cluster/admin --to next/admin"
 	n.Run(recoverScript + " --prepare")
+	require.NoError(t, n.resumeKeys("next", "--never-reset"))
 	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
 	n.requireClaim()
 	n.Run(recoverScript + " validator")

@@ -245,6 +245,7 @@ func recoverToFileExporter(n *mockNetwork) {
 	n.requireFailure(recoverBackScript+" validator", "exported to a file")
 	n.requireRetired("cluster")
 	n.Run(recoverBackScript + " validator --no-other-signer")
+	require.NoError(n.t, n.resumeKeys("cluster", "--never-reset"))
 	n.node.waitForSigner()
 	require.Nil(n.t, n.requestPrevote(), "the key needs an election")
 	n.requireClaim()

@@ -114,7 +114,8 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 		case !key.Stock && existing.Stock && existing.Removed && (existing.Export != nil || wasAttached(current, existing)):
 			// Its logs keep the retirement, and a replica that has missed the removal would keep the key's kind.
 			return nil, nil, fmt.Errorf("cluster %q has had key %q for the CometBFT chain %q: add --stock or, for a "+
-				"Haltsafe chain that continues it, import the key into another cluster", current.Cluster.Name, key.Name, key.ChainID)
+				"Haltsafe chain that continues it, import the key into another cluster",
+				current.Cluster.Name, key.Name, key.ChainID)
 		case taken && owner != key.ID():
 			return nil, nil, fmt.Errorf("cluster %q already has another key called %q", current.Cluster.Name, key.Name)
 		case !found || existing.Removed:
