@@ -146,10 +146,11 @@ func TestFormerGenesisFollowsRelaunchedKey(t *testing.T) {
 		haltsafe key reuse relaunched=validator --home $ADMIN --chain-id admin-2
 		haltsafe key remove validator --home $ADMIN --yes`)
 	d.stop("main/a")
-	d.requireFailure("haltsafe signer recover --home $ADMIN --to spare/admin --prepare", "may have signed for")
-	d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --prepare")
+	d.requireFailure("haltsafe signer recover --home $ADMIN --to spare/admin --prepare --never-reset",
+		"may have signed for")
+	d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --prepare --never-reset")
 	d.stop("next/a")
-	d.Run("haltsafe signer recover --home $NEW_ADMIN --to third/admin --prepare")
+	d.Run("haltsafe signer recover --home $NEW_ADMIN --to third/admin --prepare --never-reset")
 
 	const reuseKey = "haltsafe key reuse validator=relaunched --home third/admin --chain-id " + chainID
 	d.requirePermanentPin("third", "the pin is permanent")
