@@ -158,6 +158,8 @@ func (h *History) fillGap(ctx context.Context, database *hashDatabase, gap heigh
 			records, _ = h.readRecords(database, gap)
 		} else if records, _ = h.fetchRecords(ctx, sources[0], gap); len(records) == 0 {
 			platform.Sleep(ctx, hashRetryDelay)
+		} else {
+			records, sources = h.correctRecords(ctx, sources, gap.first, records)
 		}
 		if len(records) == 0 {
 			sources = sources[1:]
