@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/stream"
 )
@@ -17,6 +19,8 @@ const (
 	roundTripMargin = 5 * time.Millisecond
 	// A peer gets no request while it has not acknowledged maxPeerQueueBytes.
 	maxPeerQueueBytes = 2 << 20
+	// A node relays maxUnstakedRelayRate requests a second for all peers without power, into half of that queue.
+	maxUnstakedRelayRate = mesh.MaxFramesPerSecond / 2
 )
 
 // BackupRequest asks a node to keep another's pending transactions on its disk.
@@ -68,14 +72,18 @@ type Backups struct {
 	*laneTable
 	pool BackupPool
 	// peers is indexed by mesh.Peer.Index.
-	peers []backupPeer
+	peers        []backupPeer
+	relayLimiter *rate.Limiter
 	backupSender
 }
 
 // NewBackups registers mesh.ProtocolPool. It precedes the first HandleCommit.
 func (l *Lanes) NewBackups(pool BackupPool) *Backups {
 	node := l.table.mesh
-	b := &Backups{laneTable: l.table, pool: pool, backupSender: backupSender{incarnation: node.Random.Uint64()}}
+	b := &Backups{
+		laneTable: l.table, pool: pool, backupSender: backupSender{incarnation: node.Random.Uint64()},
+		relayLimiter: rate.NewLimiter(maxUnstakedRelayRate, maxUnstakedRelayRate),
+	}
 	if pool.WasOtherSiteSaved() {
 		b.sites.missingCommitCount = forgetCommitCount
 	}
@@ -84,25 +92,22 @@ func (l *Lanes) NewBackups(pool BackupPool) *Backups {
 	return b
 }
 
-// rankHolder puts the peers that have lately failed after all others.
-func (b *Backups) rankHolder(peer *mesh.Peer, worstRank replicaRank) (rank replicaRank, isEligible bool) {
-	if rank = b.sites.rankReplica(peer, worstRank); rank == rankNone {
-		return 0, false
-	}
-	if b.mesh.Now() < b.peers[peer.Index].avoidedUntil {
-		rank += rankNone
-	}
-	return rank, true
-}
-
-// selectHolder returns current, which may be nil, unless a peer has a better rank. It returns nil if none is eligible.
-func (b *Backups) selectHolder(current *mesh.Peer, worstRank replicaRank) *mesh.Peer {
+// selectHolder returns current unless a peer has a better rank, and nil if none is eligible. The peers that have lately
+// failed, and avoided, come after all others. Both arguments may be nil.
+func (b *Backups) selectHolder(current, avoided *mesh.Peer, worstRank replicaRank) *mesh.Peer {
 	var best []*mesh.Peer
 	bestRank, shortestRoundTrip := 2*rankNone, mesh.Never
 	for _, peer := range b.mesh.GetPeers() {
-		if rank, isEligible := b.rankHolder(peer, worstRank); isEligible && rank < bestRank {
+		rank := b.sites.rankReplica(peer, worstRank)
+		if rank == rankNone {
+			continue
+		}
+		if peer == avoided || b.mesh.Now() < b.peers[peer.Index].avoidedUntil {
+			rank += rankNone
+		}
+		if rank < bestRank {
 			best, bestRank, shortestRoundTrip = append(best[:0], peer), rank, peer.RoundTrip
-		} else if isEligible && rank == bestRank {
+		} else if rank == bestRank {
 			best, shortestRoundTrip = append(best, peer), min(shortestRoundTrip, peer.RoundTrip)
 		}
 	}
@@ -156,8 +161,8 @@ func (b *Backups) sendMessage(to *mesh.Peer, header backupHeader, encodedRecords
 
 func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []stream.Record) {
 	b.pool.StoreBackup(BackupRequest{
-		Sender: from.ID, Origin: header.Origin, IsStaked: from.Power > 0, Incarnation: header.Incarnation,
-		FirstKey: header.FirstKey, PreviousKey: header.LastKey, Records: records,
+		Sender: from.ID, Origin: header.Origin, IsStaked: from.Power > 0 && !header.IsUnstaked,
+		Incarnation: header.Incarnation, FirstKey: header.FirstKey, PreviousKey: header.LastKey, Records: records,
 	}, func(lastKey stream.Key, isRefused bool) {
 		if b.mesh.FindPeer(from.ID) == from {
 			header.Kind, header.LastKey, header.IsRefused = kindReply, lastKey, isRefused
@@ -169,15 +174,12 @@ func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []s
 // relayRequest draws a target for each attempt, since the last one may have failed.
 func (b *Backups) relayRequest(from *mesh.Peer, header backupHeader, encodedRecords []byte) {
 	source := &b.peers[from.Index]
-	if source.relayAttempt != header.Attempt && source.relayTarget != nil {
-		b.peers[source.relayTarget.Index].avoidedUntil = b.mesh.Now() + refusalPenalty
-		source.relayTarget = nil
+	if source.relayTarget == nil || source.relayAttempt != header.Attempt || !b.sites.isRemoteReplica(source.relayTarget) {
+		source.relayTarget = b.selectHolder(nil, source.relayTarget, rankRemote)
 	}
-	header.Origin, source.relayAttempt = from.ID, header.Attempt
-	if source.relayTarget == nil || !b.sites.isRemoteReplica(source.relayTarget) {
-		source.relayTarget = b.selectHolder(nil, rankRemote)
-	}
-	if source.relayTarget == nil {
+	header.Origin, header.IsUnstaked, source.relayAttempt = from.ID, from.Power == 0, header.Attempt
+	if source.relayTarget == nil || header.IsUnstaked &&
+		(source.relayTarget.GetUnacknowledgedBytes() > maxPeerQueueBytes/2 || !b.relayLimiter.AllowN(b.mesh.GetClock(), 1)) {
 		header.Kind, header.IsRefused = kindRelayedReply, true
 		b.sendMessage(from, header, nil)
 		return

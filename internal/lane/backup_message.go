@@ -38,6 +38,8 @@ type backupHeader struct {
 	// holder's disk has every pending record up to it.
 	LastKey   stream.Key
 	IsRefused bool
+	// IsUnstaked is set by a relay for an origin without power.
+	IsUnstaked bool
 }
 
 func appendBackupRecord(encoded []byte, record stream.Record) []byte {

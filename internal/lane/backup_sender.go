@@ -97,7 +97,7 @@ func (b *Backups) updateHolder() {
 	if isLate {
 		b.peers[b.holder.Index].avoidedUntil, b.holder = now+holderPenalty, nil
 	}
-	selected := b.selectHolder(b.holder, worstRank)
+	selected := b.selectHolder(b.holder, nil, worstRank)
 	isRelay := selected != nil && b.sites.rankReplica(selected, worstRank) == rankRelay
 	if selected != b.holder || isRelay != b.isRelay || selected == nil {
 		b.holder, b.isRelay, b.attempt = selected, isRelay, b.attempt+1

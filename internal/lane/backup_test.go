@@ -15,16 +15,17 @@ type testHolder struct {
 	node    *testNode
 	backups *Backups
 	// storedKeys and hasOtherSite are on the disk.
-	storedKeys             []stream.Key
-	hasOtherSite           bool
-	lastKey, confirmedKey  stream.Key
-	isDiskHung, isRefusing bool
+	storedKeys                   []stream.Key
+	hasOtherSite, isOriginStaked bool
+	lastKey, confirmedKey        stream.Key
+	isDiskHung, isRefusing       bool
 }
 
 func (h *testHolder) StoreBackup(request BackupRequest, finish func(stream.Key, bool)) {
 	if h.isDiskHung {
 		return
 	}
+	h.isOriginStaked = request.IsStaked
 	isRefused := h.isRefusing || request.PreviousKey > h.getStoredKey()
 	for _, record := range request.Records {
 		if !isRefused && record.Key > h.getStoredKey() {
@@ -74,6 +75,7 @@ func TestEachHolderIsInAnotherSiteAndHasEveryPredecessor(t *testing.T) {
 			}
 			origin.addRecords(2000, 1000)
 			first := origin.waitForBackup(time.Second, 1)
+			require.Equal(t, !isGuarded, first.isOriginStaked, "a relay lends its power to nobody")
 			origin.Call(func() { origin.backups.RemoveRecord(1) })
 			failHolder(first)
 			origin.addRecords(1, 1000)

@@ -30,13 +30,13 @@ func (p *Pool) restoreOrigin(records []*backupRecord, clock int64) {
 		records = records[:len(records)-1]
 	}
 	p.backups.mutex.Unlock()
-	missing, height := p.ledger.listMissingRecords(records)
+	missing, skippedHeight := p.ledger.listMissingRecords(records)
 	areObsolete := p.policy.findObsoleteRecords(missing)
 	isRestorable := map[*backupRecord]bool{}
 	for index, isObsolete := range areObsolete {
 		isRestorable[missing[index]] = !isObsolete
 	}
-	isComplete := p.ledger.restoreRecords(records, isRestorable, height) && len(areObsolete) == len(missing)
+	isComplete := p.ledger.restoreRecords(records, isRestorable, skippedHeight) && len(areObsolete) == len(missing)
 	p.backups.mutex.Lock()
 	defer p.backups.mutex.Unlock()
 	for _, record := range records {
@@ -50,7 +50,7 @@ func (p *Pool) restoreOrigin(records []*backupRecord, clock int64) {
 	}
 }
 
-func (l *ledger) listMissingRecords(records []*backupRecord) (missing []*backupRecord, height int64) {
+func (l *ledger) listMissingRecords(records []*backupRecord) (missing []*backupRecord, skippedHeight int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range records {
@@ -58,17 +58,18 @@ func (l *ledger) listMissingRecords(records []*backupRecord) (missing []*backupR
 			missing = append(missing, record)
 		}
 	}
-	return missing, l.height
+	return missing, l.skippedHeight
 }
 
-// restoreRecords appends the records for which isRestorable is true, as of height. It ends at a missing one without an
-// answer, since the later ones would pass that. Each joins the streams of its predecessor.
+// restoreRecords appends the records for which isRestorable is true. It ends at a missing one without an answer, since
+// the later ones would pass that. Each joins the streams of its predecessor. Its first check finds it if it has
+// committed since the answer, unless the node has skipped blocks.
 func (l *ledger) restoreRecords(
-	records []*backupRecord, isRestorable map[*backupRecord]bool, height int64,
+	records []*backupRecord, isRestorable map[*backupRecord]bool, skippedHeight int64,
 ) (isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.height != height {
+	if l.skippedHeight != skippedHeight {
 		return false
 	}
 	streams, isHeld := []uint64{rand.Uint64()}, false

@@ -143,3 +143,15 @@ func TestOtherSiteIsRememberedAcrossAPowerLoss(t *testing.T) {
 		require.Equal(t, isKnown, node.ledger.link.WasOtherSiteSaved())
 	}
 }
+
+// The search of a large backup outlasts blocks.
+func TestRestorationThatOverlapsABlockRepeatsNoCommit(t *testing.T) {
+	holder, _ := openPlainNode(t)
+	holder.storeRequest(newRequest(1, 0, "committed", "pending"))
+	records := holder.backups.advanceClock(restoreBlocks, holder.backups.maxBytes)[0]
+	_, skippedHeight := holder.ledger.listMissingRecords(records)
+	holder.commitBlock("committed")
+	isRestorable := map[*backupRecord]bool{records[0]: true, records[1]: true}
+	require.True(t, holder.ledger.restoreRecords(records, isRestorable, skippedHeight))
+	holder.requireReap("pending")
+}

@@ -11,7 +11,8 @@ import (
 // getPeerPower returns that of the validator that has endorsed a connected peer, or zero.
 func (h *History) getPeerPower(id p2p.ID) int64 {
 	peers, validators := h.options.Host.Peers(), h.validators.Load()
-	if index := slices.IndexFunc(peers, func(peer p2p.Peer) bool { return peer.ID == id }); index >= 0 && validators != nil {
+	index := slices.IndexFunc(peers, func(peer p2p.Peer) bool { return peer.ID == id })
+	if index >= 0 && validators != nil {
 		return validators.GetPower(peers[index].Validator)
 	}
 	return 0
