@@ -29,6 +29,8 @@ const (
 type checkState struct {
 	// checkMutex is held for each CheckTx, and from Commit through Update. It is taken before the ledger's mutex.
 	checkMutex sync.Mutex
+	// submissionMutex lets one submission at a time wait for checkMutex, which serves long waiters in order.
+	submissionMutex sync.Mutex
 	// The application has seen the first checkedCount items since Commit, except for the excluded, the held and the
 	// often refused. Of the first heldCheckedCount, it has also seen the held local ones.
 	checkedCount, heldCheckedCount int
@@ -67,7 +69,7 @@ func (s *streamPool) isExcluded(pending *item) bool {
 		(pending.local.retryAt != 0 || s.getAge(pending) >= sharedBlocks)
 }
 
-// lockForCommit waits for at most one CheckTx, so a large pool delays no block.
+// lockForCommit waits for a few calls of CheckTx at most, so neither a large pool nor many clients delay a block.
 func (s *streamPool) lockForCommit() (unlock func()) {
 	s.checkMutex.Lock()
 	return s.checkMutex.Unlock
@@ -77,7 +79,13 @@ func (s *streamPool) lockForCommit() (unlock func()) {
 // transaction follows the node's own held items, so isForSubmission includes those.
 func (s *streamPool) lockAfterChecks(ctx context.Context, isForSubmission bool) error {
 	for ctx.Err() == nil {
+		if isForSubmission {
+			s.submissionMutex.Lock()
+		}
 		s.checkMutex.Lock()
+		if isForSubmission {
+			s.submissionMutex.Unlock()
+		}
 		hasChecked, err := s.checkNextItem(ctx, isForSubmission)
 		if !hasChecked {
 			return nil
