@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -93,8 +94,13 @@ func (d *Database) runUntilFailure(
 ) error {
 	health, recordFailure := context.WithCancelCause(context.Background())
 	defer recordFailure(nil)
+	var hasLostMetadata atomic.Bool
+	fileSystem := metadataFS{options.FS, func(err error) {
+		hasLostMetadata.Store(true)
+		recordFailure(err)
+	}}
 	opened, err := pebble.Open(options.Directory, &pebble.Options{
-		FS: options.FS, Logger: quietLogger{}, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: fileSystem, Logger: quietLogger{}, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize: cacheSize, MemTableSize: memtableSize, MaxOpenFiles: maxOpenFiles,
 		// Nothing ends Pebble's write stall after a failed flush, so WaitForCapacity takes its place.
 		MemTableStopWritesThreshold: math.MaxInt32, L0StopWritesThreshold: math.MaxInt32,
@@ -130,6 +136,9 @@ func (d *Database) runUntilFailure(
 		err = context.Cause(health)
 	}
 	_ = opened.Close() // The next opening checks what was written.
+	if hasLostMetadata.Load() {
+		return fmt.Errorf("%w: %w", ErrObsolete, context.Cause(health))
+	}
 	return err
 }
 
@@ -183,5 +192,5 @@ type quietLogger struct{}
 func (quietLogger) Infof(string, ...any)  {}
 func (quietLogger) Errorf(string, ...any) {}
 
-// Fatalf must not return. Pebble calls it after a broken invariant or a failed write of its manifest.
+// Fatalf must not return. Pebble calls it after a broken invariant.
 func (quietLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -78,6 +79,26 @@ func TestFailingDiskEndsMaintenance(t *testing.T) {
 			return err
 		})
 		require.ErrorIs(t, err, errorfs.ErrInjected)
+	}
+}
+
+func TestFailedManifestWriteMakesDatabaseObsolete(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync} {
+		var isFailing atomic.Bool
+		isFailing.Store(kind == errorfs.OpCreate)
+		options := newOptions(t)
+		options.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == kind && strings.Contains(operation.Path, "MANIFEST-") {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		err := new(Database).runUntilFailure(t.Context(), options, func(_ context.Context, opened *pebble.DB) error {
+			isFailing.Store(true)
+			return opened.Flush()
+		})
+		require.ErrorIs(t, err, ErrObsolete, kind)
+		require.ErrorIs(t, err, errorfs.ErrInjected, kind)
 	}
 }
 
