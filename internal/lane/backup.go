@@ -28,6 +28,8 @@ type BackupRequest struct {
 	// Sender is the peer, which may be a relay. Only it vouches for Origin.
 	Sender, Origin mesh.NodeID
 	IsStaked       bool
+	// Each Stripe is a separate list of records.
+	Stripe byte
 	// Keys are comparable only within one Incarnation. No record below FirstKey is pending.
 	Incarnation uint64
 	FirstKey    stream.Key
@@ -47,6 +49,8 @@ type BackupPool interface {
 	// before the start.
 	SaveOtherSite(isKnown bool)
 	WasOtherSiteSaved() bool
+	// IsOrdered reports whether a holder must have the predecessors of each record.
+	IsOrdered() bool
 }
 
 // BackupService mirrors the node's log of pending transactions. The node calls it within the event loop.
@@ -58,15 +62,19 @@ type BackupService interface {
 
 // backupPeer is the state for one peer.
 type backupPeer struct {
-	// sentKey bounds what the peer can confirm.
-	sentKey      stream.Key
 	avoidedUntil time.Duration
-	// relayTarget gets the peer's requests with relayAttempt.
+	stripes      [maxStripeCount]peerStripe
+}
+
+type peerStripe struct {
+	// sentKey bounds what the peer can confirm of this node's stripe.
+	sentKey stream.Key
+	// relayTarget gets the requests with relayAttempt of the peer's stripe.
 	relayTarget  *mesh.Peer
 	relayAttempt uint64
 }
 
-// Backups keeps the node's pending transactions on the disk of one peer, its holder, and serves as the holder or the
+// Backups keeps the node's pending transactions on the disk of a peer, their holder, and serves as the holder or the
 // relay of other nodes. A holder is in another site, where there is one. It implements BackupService and mesh.Protocol.
 type Backups struct {
 	*laneTable
@@ -74,27 +82,29 @@ type Backups struct {
 	// peers is indexed by mesh.Peer.Index.
 	peers        []backupPeer
 	relayLimiter *rate.Limiter
-	backupSender
+	backupStripes
 }
 
 // NewBackups registers mesh.ProtocolPool. It precedes the first HandleCommit.
 func (l *Lanes) NewBackups(pool BackupPool) *Backups {
 	node := l.table.mesh
 	b := &Backups{
-		laneTable: l.table, pool: pool, backupSender: backupSender{incarnation: node.Random.Uint64()},
-		relayLimiter: rate.NewLimiter(maxUnstakedRelayRate, maxUnstakedRelayRate),
+		laneTable: l.table, pool: pool,
+		backupStripes: backupStripes{incarnation: node.Random.Uint64(), isOrdered: pool.IsOrdered()},
+		relayLimiter:  rate.NewLimiter(maxUnstakedRelayRate, maxUnstakedRelayRate),
 	}
+	b.senders = []*backupSender{{Backups: b}}
 	if pool.WasOtherSiteSaved() {
 		b.sites.missingCommitCount = forgetCommitCount
 	}
-	b.timer, l.origin.onFlush, b.sites.saveOtherSite = node.NewTimer(b.sendRecords), b.sendRecords, pool.SaveOtherSite
+	b.timer, l.origin.onFlush, b.sites.saveOtherSite = node.NewTimer(b.flushRecords), b.flushRecords, pool.SaveOtherSite
 	node.Register(mesh.ProtocolPool, b)
 	return b
 }
 
 // selectHolder returns current unless a peer has a better rank, and nil if none is eligible. The peers that have lately
-// failed, and avoided, come after all others. Both arguments may be nil.
-func (b *Backups) selectHolder(current, avoided *mesh.Peer, worstRank replicaRank) *mesh.Peer {
+// failed, or for which isAvoided is true, come after all others. current may be nil.
+func (b *Backups) selectHolder(current *mesh.Peer, isAvoided func(*mesh.Peer) bool, worstRank replicaRank) *mesh.Peer {
 	var best []*mesh.Peer
 	bestRank, shortestRoundTrip := 2*rankNone, mesh.Never
 	for _, peer := range b.mesh.GetPeers() {
@@ -102,7 +112,7 @@ func (b *Backups) selectHolder(current, avoided *mesh.Peer, worstRank replicaRan
 		if rank == rankNone {
 			continue
 		}
-		if peer == avoided || b.mesh.Now() < b.peers[peer.Index].avoidedUntil {
+		if isAvoided(peer) || b.mesh.Now() < b.peers[peer.Index].avoidedUntil {
 			rank += rankNone
 		}
 		if rank < bestRank {
@@ -135,16 +145,21 @@ func (b *Backups) HandleMessage(from *mesh.Peer, message []byte) error {
 		return err
 	}
 	switch {
+	case header.Stripe >= maxStripeCount || header.Kind > kindRelayedReply:
+		return fmt.Errorf("backup message has stripe %d and kind %d, expected at most %d and %d", header.Stripe, header.Kind,
+			maxStripeCount-1, kindRelayedReply)
 	case header.Kind == kindStore:
 		b.storeRecords(from, header, records)
 	case header.Kind == kindRelay:
 		b.relayRequest(from, header, message[headerBytes:])
-	case header.Kind > kindRelayedReply:
-		return fmt.Errorf("backup message has kind %d, expected at most %d", header.Kind, kindRelayedReply)
 	case header.Origin == b.mesh.Self.ID:
-		b.applyReply(from, header)
+		if header.Incarnation == b.incarnation && int(header.Stripe) < len(b.senders) {
+			b.senders[header.Stripe].applyReply(from, header)
+			b.confirmRecords()
+		}
 	case header.Kind == kindReply:
-		if origin := b.mesh.FindPeer(header.Origin); origin != nil && b.peers[origin.Index].relayTarget == from {
+		origin := b.mesh.FindPeer(header.Origin)
+		if origin != nil && b.peers[origin.Index].stripes[header.Stripe].relayTarget == from {
 			header.Kind = kindRelayedReply
 			b.sendMessage(origin, header, nil)
 		}
@@ -161,7 +176,7 @@ func (b *Backups) sendMessage(to *mesh.Peer, header backupHeader, encodedRecords
 
 func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []stream.Record) {
 	b.pool.StoreBackup(BackupRequest{
-		Sender: from.ID, Origin: header.Origin, IsStaked: from.Power > 0 && !header.IsUnstaked,
+		Sender: from.ID, Origin: header.Origin, IsStaked: from.Power > 0 && !header.IsUnstaked, Stripe: header.Stripe,
 		Incarnation: header.Incarnation, FirstKey: header.FirstKey, PreviousKey: header.LastKey, Records: records,
 	}, func(lastKey stream.Key, isRefused bool) {
 		if b.mesh.FindPeer(from.ID) == from {
@@ -173,9 +188,9 @@ func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []s
 
 // relayRequest draws a target for each attempt, since the last one may have failed.
 func (b *Backups) relayRequest(from *mesh.Peer, header backupHeader, encodedRecords []byte) {
-	source := &b.peers[from.Index]
+	source := &b.peers[from.Index].stripes[header.Stripe]
 	if source.relayTarget == nil || source.relayAttempt != header.Attempt || !b.sites.isRemoteReplica(source.relayTarget) {
-		source.relayTarget = b.selectHolder(nil, source.relayTarget, rankRemote)
+		source.relayTarget = b.selectHolder(nil, func(peer *mesh.Peer) bool { return peer == source.relayTarget }, rankRemote)
 	}
 	header.Origin, header.IsUnstaked, source.relayAttempt = from.ID, from.Power == 0, header.Attempt
 	if source.relayTarget == nil || header.IsUnstaked &&
@@ -197,13 +212,17 @@ func (b *Backups) AddPeer(peer *mesh.Peer) {
 // RemovePeer implements mesh.Protocol.
 func (b *Backups) RemovePeer(peer *mesh.Peer) {
 	for index := range b.peers {
-		if b.peers[index].relayTarget == peer {
-			b.peers[index].relayTarget = nil
+		for stripe := range b.peers[index].stripes {
+			if source := &b.peers[index].stripes[stripe]; source.relayTarget == peer {
+				source.relayTarget = nil
+			}
 		}
 	}
-	if b.holder == peer {
-		b.holder = nil
-		b.timer.Reset(0)
+	for _, sender := range b.senders {
+		if sender.holder == peer {
+			sender.holder = nil
+			b.timer.Reset(0)
+		}
 	}
 }
 

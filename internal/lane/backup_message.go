@@ -30,6 +30,8 @@ const (
 type backupHeader struct {
 	Kind   backupKind
 	Origin mesh.NodeID
+	// Stripe is below maxStripeCount. The remaining fields apply to its records.
+	Stripe byte
 	// Incarnation is random for each start of the origin. Attempt counts its selections of a holder.
 	Incarnation, Attempt uint64
 	// No record below FirstKey is pending.

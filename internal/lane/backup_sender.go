@@ -12,7 +12,8 @@ import (
 const (
 	// A request ends with the record that reaches targetBackupBytes.
 	targetBackupBytes = 32 << 10
-	// A holder fails if it answers no request for backupTimeout, two round trips and the transfer of one request.
+	// A holder fails if it answers no request for backupTimeout, two round trips, the transfer of one request, and twice
+	// the recent delay of replies.
 	backupTimeout = 700 * time.Millisecond
 )
 
@@ -22,16 +23,19 @@ type pendingRecord struct {
 	isRemoved bool
 }
 
-// backupSender is the state of the node's own backup. Each new holder gets all pending records in order, so every
-// holder has the predecessors of all that it has.
+// backupSender sends one stripe of the node's records to one holder. Each new holder gets all pending ones in order, so
+// every holder has the stripe's predecessors of all that it has.
 type backupSender struct {
-	timer                *mesh.Timer
-	incarnation, attempt uint64
+	*Backups
+	stripe  byte
+	attempt uint64
 	// records is sorted by key. The first is not removed.
 	records      []pendingRecord
 	removedCount int
-	// lastKey is that of the last AddRecord, and confirmedKey that of the last ConfirmBackups.
-	lastKey, confirmedKey stream.Key
+	// addedKey is that of the last record. A disk has every pending one up to storedKey.
+	addedKey, storedKey stream.Key
+	// unsentBytes have been added since the last call of sendRecords.
+	unsentBytes int
 	// holder is nil if there is none. With isRelay, it passes the requests on.
 	holder  *mesh.Peer
 	isRelay bool
@@ -44,160 +48,157 @@ type backupSender struct {
 	resumesAt time.Duration
 }
 
-// searchRecords returns the index of the first record with at least key.
-func (s *backupSender) searchRecords(key stream.Key) int {
-	index, _ := slices.BinarySearchFunc(s.records, key, func(record pendingRecord, key stream.Key) int {
+// searchRecords returns the index of the first record with at least key, and whether that has key.
+func (s *backupSender) searchRecords(key stream.Key) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.records, key, func(record pendingRecord, key stream.Key) int {
 		return cmp.Compare(record.Key, key)
 	})
-	return index
 }
 
-// findPendingKey returns the first pending key from key on, or else that after lastKey.
-func (s *backupSender) findPendingKey(key stream.Key) stream.Key {
-	for _, record := range s.records[s.searchRecords(key):] {
+// listRecords returns those from key on.
+func (s *backupSender) listRecords(key stream.Key) []pendingRecord {
+	index, _ := s.searchRecords(key)
+	return s.records[index:]
+}
+
+// findPendingKey returns the first pending key from key on, or else that after addedKey.
+func (s *backupSender) findPendingKey(key stream.Key) (pendingKey stream.Key, isFound bool) {
+	for _, record := range s.listRecords(key) {
 		if !record.isRemoved {
-			return record.Key
+			return record.Key, true
 		}
 	}
-	return s.lastKey + 1
+	return s.addedKey + 1, false
 }
 
-// AddRecord implements BackupService.
-func (b *Backups) AddRecord(record stream.Record) {
-	b.records, b.lastKey = append(b.records, pendingRecord{Record: record}), record.Key
-	b.timer.FireWithin(submitPeriod)
+func (s *backupSender) getFirstKey() stream.Key {
+	firstKey, _ := s.findPendingKey(0)
+	return firstKey
 }
 
-// RemoveRecord implements BackupService.
-func (b *Backups) RemoveRecord(key stream.Key) {
-	b.records[b.searchRecords(key)] = pendingRecord{stream.Record{Key: key}, true}
-	for b.removedCount++; len(b.records) > 0 && b.records[0].isRemoved; b.removedCount-- {
-		b.records = b.records[1:]
+// removeRecord reports whether key is in this stripe.
+func (s *backupSender) removeRecord(key stream.Key) bool {
+	index, isFound := s.searchRecords(key)
+	if !isFound {
+		return false
 	}
-	if 2*b.removedCount > len(b.records) {
-		b.records = slices.DeleteFunc(b.records, func(record pendingRecord) bool { return record.isRemoved })
-		b.removedCount = 0
+	s.records[index] = pendingRecord{stream.Record{Key: key}, true}
+	for s.removedCount++; len(s.records) > 0 && s.records[0].isRemoved; s.removedCount-- {
+		s.records = s.records[1:]
 	}
-	b.timer.FireWithin(tickInterval)
+	if 2*s.removedCount > len(s.records) {
+		s.records = slices.DeleteFunc(s.records, func(record pendingRecord) bool { return record.isRemoved })
+		s.removedCount = 0
+	}
+	return true
 }
 
-// findWorstHolderRank lets a validator that commits alone use its own site at once, since the chain ends with that.
-func (b *Backups) findWorstHolderRank() replicaRank {
-	if b.isStandalone() {
-		return rankUnstaked
+func (s *backupSender) countUnansweredBytes() (byteCount int) {
+	for _, size := range s.requestBytes {
+		byteCount += size
 	}
-	return b.sites.findWorstRank()
+	return byteCount
+}
+
+func (s *backupSender) hasWindow() bool { return s.countUnansweredBytes() < mesh.WindowBytes }
+
+// estimateDelay returns when a further record would be confirmed, if each targetSubmissionBytes takes a round trip as
+// with packet loss.
+func (s *backupSender) estimateDelay() time.Duration {
+	if s.holder == nil {
+		return mesh.Never
+	}
+	byteCount := s.countUnansweredBytes() + s.unsentBytes
+	return s.holder.RoundTrip + s.holder.RoundTrip*time.Duration(byteCount)/targetSubmissionBytes
 }
 
 // updateHolder starts an attempt if the holder has failed, or another is better.
-func (b *Backups) updateHolder() {
-	now, worstRank := b.mesh.Now(), b.findWorstHolderRank()
-	isLate := b.holder != nil && len(b.requestBytes) > 0 && now > b.waitingSince+2*b.holder.RoundTrip+
-		b.mesh.Self.ScaleDuration(backupTimeout)+computeTransferTime(b.requestBytes[0], minTransferRate)
+func (s *backupSender) updateHolder(worstRank replicaRank) {
+	now := s.mesh.Now()
+	isLate := s.holder != nil && len(s.requestBytes) > 0 && now > s.waitingSince+2*(s.holder.RoundTrip+s.replyDelay)+
+		s.mesh.Self.ScaleDuration(backupTimeout)+computeTransferTime(s.requestBytes[0], minTransferRate)
 	if isLate {
-		b.peers[b.holder.Index].avoidedUntil, b.holder = now+holderPenalty, nil
+		s.peers[s.holder.Index].avoidedUntil, s.holder = now+holderPenalty, nil
 	}
-	selected := b.selectHolder(b.holder, nil, worstRank)
-	isRelay := selected != nil && b.sites.rankReplica(selected, worstRank) == rankRelay
-	if selected != b.holder || isRelay != b.isRelay || selected == nil {
-		b.holder, b.isRelay, b.attempt = selected, isRelay, b.attempt+1
-		b.sentKey, b.sentFirstKey, b.requestBytes = 0, b.findPendingKey(0), nil
+	isUsed := func(peer *mesh.Peer) bool { return peer != s.holder && s.isHolder(peer) }
+	selected := s.selectHolder(s.holder, isUsed, worstRank)
+	isRelay := selected != nil && s.sites.rankReplica(selected, worstRank) == rankRelay
+	if selected != s.holder || isRelay != s.isRelay || selected == nil {
+		s.holder, s.isRelay, s.attempt = selected, isRelay, s.attempt+1
+		s.sentKey, s.sentFirstKey, s.requestBytes = 0, s.getFirstKey(), nil
 	}
 }
 
 // needsHolder is false for a validator that commits alone, unless a peer answers or has power.
-func (b *Backups) needsHolder() bool {
-	return !isQuorum(b.mesh.Self.Power, b.mesh.Self.TotalPower) ||
-		b.holder != nil && (b.holder.Power > 0 || b.mesh.Now() >= b.peers[b.holder.Index].avoidedUntil)
+func (s *backupSender) needsHolder() bool {
+	return !isQuorum(s.mesh.Self.Power, s.mesh.Self.TotalPower) ||
+		s.holder != nil && (s.holder.Power > 0 || s.mesh.Now() >= s.peers[s.holder.Index].avoidedUntil)
 }
 
-// sendRecords repeats while a record is pending, so that a lost holder is replaced.
-func (b *Backups) sendRecords() {
-	if b.mesh.Now() < b.resumesAt {
-		b.timer.FireWithin(b.resumesAt - b.mesh.Now())
+func (s *backupSender) sendRecords(worstRank replicaRank) {
+	if s.mesh.Now() < s.resumesAt {
 		return
 	}
-	if b.updateHolder(); b.needsHolder() {
-		b.confirmRecords(b.confirmedKey)
-	} else {
-		b.confirmRecords(b.lastKey)
+	if s.updateHolder(worstRank); !s.needsHolder() {
+		s.storedKey = s.addedKey
 	}
-	for b.holder != nil && b.hasWindow() &&
-		(b.findPendingKey(b.sentKey+1) <= b.lastKey || b.findPendingKey(0) > b.sentFirstKey) {
-		b.sendRequest()
-	}
-	if b.confirmedKey < b.lastKey {
-		b.timer.Reset(submitPeriod)
-	} else if len(b.records) > 0 {
-		b.timer.Reset(tickInterval)
+	for s.unsentBytes = 0; s.holder != nil && s.hasWindow(); s.sendRequest() {
+		if _, hasUnsent := s.findPendingKey(s.sentKey + 1); !hasUnsent && s.getFirstKey() == s.sentFirstKey {
+			return
+		}
 	}
 }
 
-func (s *backupSender) hasWindow() bool {
-	byteCount := 0
-	for _, size := range s.requestBytes {
-		byteCount += size
-	}
-	return byteCount < mesh.WindowBytes
-}
-
-func (b *Backups) sendRequest() {
-	b.sentFirstKey = b.findPendingKey(0)
+func (s *backupSender) sendRequest() {
+	s.sentFirstKey = s.getFirstKey()
 	header := backupHeader{
-		Origin: b.mesh.Self.ID, Incarnation: b.incarnation, Attempt: b.attempt, FirstKey: b.sentFirstKey,
+		Origin: s.mesh.Self.ID, Stripe: s.stripe, Incarnation: s.incarnation, Attempt: s.attempt, FirstKey: s.sentFirstKey,
 	}
-	if b.isRelay {
+	if s.isRelay {
 		header.Kind = kindRelay
 	}
-	if b.sentKey >= b.sentFirstKey {
-		header.LastKey = b.sentKey
+	if s.sentKey >= s.sentFirstKey {
+		header.LastKey = s.sentKey
 	}
 	var encoded []byte
 	count := 0
-	for _, record := range b.records[b.searchRecords(b.sentKey+1):] {
+	for _, record := range s.listRecords(s.sentKey + 1) {
 		if len(encoded) >= targetBackupBytes || count == maxBackupRecordCount {
 			break
 		}
 		if !record.isRemoved {
-			encoded, count, b.sentKey = appendBackupRecord(encoded, record.Record), count+1, record.Key
+			encoded, count, s.sentKey = appendBackupRecord(encoded, record.Record), count+1, record.Key
 		}
 	}
-	if len(b.requestBytes) == 0 {
-		b.waitingSince = b.mesh.Now()
+	if len(s.requestBytes) == 0 {
+		s.waitingSince = s.mesh.Now()
 	}
-	b.requestBytes = append(b.requestBytes, len(encoded))
-	b.peers[b.holder.Index].sentKey = max(b.peers[b.holder.Index].sentKey, b.sentKey)
-	b.sendMessage(b.holder, header, encoded)
+	s.requestBytes = append(s.requestBytes, len(encoded))
+	known := &s.peers[s.holder.Index].stripes[s.stripe]
+	known.sentKey = max(known.sentKey, s.sentKey)
+	s.sendMessage(s.holder, header, encoded)
 }
 
 // applyReply also takes the confirmation of a former holder, whose disk may only be slow.
-func (b *Backups) applyReply(from *mesh.Peer, reply backupHeader) {
-	if reply.Incarnation != b.incarnation {
-		return
-	}
-	rank, lastKey := b.sites.rankReplica(from, b.findWorstHolderRank()), min(reply.LastKey, b.peers[from.Index].sentKey)
+func (s *backupSender) applyReply(from *mesh.Peer, reply backupHeader) {
+	worstRank, now := s.findWorstHolderRank(), s.mesh.Now()
+	rank := s.sites.rankReplica(from, worstRank)
+	lastKey := min(reply.LastKey, s.peers[from.Index].stripes[s.stripe].sentKey)
 	if !reply.IsRefused && rank != rankNone && (rank != rankRelay || reply.Kind == kindRelayedReply) {
-		b.confirmRecords(lastKey)
+		s.storedKey = max(s.storedKey, lastKey)
 	}
-	if from != b.holder || reply.Attempt != b.attempt || len(b.requestBytes) == 0 {
+	if from != s.holder || reply.Attempt != s.attempt || len(s.requestBytes) == 0 {
 		return
 	}
-	now, hadWindow := b.mesh.Now(), b.hasWindow()
 	if reply.IsRefused {
-		b.peers[from.Index].avoidedUntil, b.holder, b.resumesAt = now+holderPenalty, nil, now+submitPeriod
-		b.timer.Reset(submitPeriod)
+		s.peers[from.Index].avoidedUntil, s.holder, s.resumesAt = now+holderPenalty, nil, now+submitPeriod
+		s.timer.FireWithin(submitPeriod)
 		return
 	}
-	b.peers[from.Index].avoidedUntil = 0
-	if b.requestBytes, b.waitingSince, b.sentKey = b.requestBytes[1:], now, max(b.sentKey, lastKey); !hadWindow {
-		b.sendRecords()
-	}
-}
-
-// confirmRecords is the only caller of ConfirmBackups. It passes over the removed records that follow storedKey.
-func (b *Backups) confirmRecords(storedKey stream.Key) {
-	if lastKey := b.findPendingKey(storedKey+1) - 1; lastKey > b.confirmedKey {
-		b.confirmedKey = lastKey
-		b.pool.ConfirmBackups(lastKey)
+	hadWindow := s.hasWindow()
+	s.replyDelay = max(s.replyDelay*7/8, min(now-s.waitingSince-from.RoundTrip, maxReplyDelay/2))
+	s.peers[from.Index].avoidedUntil = 0
+	if s.requestBytes, s.waitingSince, s.sentKey = s.requestBytes[1:], now, max(s.sentKey, lastKey); !hadWindow {
+		s.sendRecords(worstRank)
 	}
 }

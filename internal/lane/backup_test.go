@@ -17,6 +17,7 @@ type testHolder struct {
 	// storedKeys and hasOtherSite are on the disk.
 	storedKeys                   []stream.Key
 	hasOtherSite, isOriginStaked bool
+	lastKeys                     [maxStripeCount]stream.Key
 	lastKey, confirmedKey        stream.Key
 	isDiskHung, isRefusing       bool
 }
@@ -26,20 +27,22 @@ func (h *testHolder) StoreBackup(request BackupRequest, finish func(stream.Key, 
 		return
 	}
 	h.isOriginStaked = request.IsStaked
-	isRefused := h.isRefusing || request.PreviousKey > h.getStoredKey()
+	lastKey := &h.lastKeys[request.Stripe]
+	isRefused := h.isRefusing || request.PreviousKey > *lastKey
 	for _, record := range request.Records {
-		if !isRefused && record.Key > h.getStoredKey() {
-			h.storedKeys = append(h.storedKeys, record.Key)
+		if !isRefused && record.Key > *lastKey {
+			h.storedKeys, *lastKey = append(h.storedKeys, record.Key), record.Key
 		}
 	}
-	lastKey := h.getStoredKey()
-	h.node.Mesh.StartJob(func() {}, func() { finish(lastKey, isRefused) })
+	storedKey := *lastKey
+	h.node.Mesh.StartJob(func() {}, func() { finish(storedKey, isRefused) })
 }
 
 func (h *testHolder) getStoredKey() stream.Key { return slices.Max(append(h.storedKeys, 0)) }
 
 func (h *testHolder) ConfirmBackups(lastKey stream.Key) { h.confirmedKey = lastKey }
 func (h *testHolder) SaveOtherSite(isKnown bool)        { h.hasOtherSite = isKnown }
+func (h *testHolder) IsOrdered() bool                   { return !h.node.chain.options.hasNonces }
 func (h *testHolder) WasOtherSiteSaved() bool           { return h.hasOtherSite }
 
 func (n *testNode) addRecords(count, byteCount int) {
@@ -144,7 +147,32 @@ func TestMalformedBackupMessageIsAnError(t *testing.T) {
 	for _, message := range [][]byte{
 		header[:1], slices.Concat(header, record[:3]), slices.Concat(header, slices.Repeat(record, maxBackupRecordCount+1)),
 		encodeMessage(backupHeader{Kind: kindRelayedReply + 1}, nil),
+		encodeMessage(backupHeader{Stripe: maxStripeCount}, nil),
 	} {
 		require.Error(t, node.backups.HandleMessage(node.Mesh.GetPeers()[0], message))
 	}
+}
+
+func TestUnorderedBurstIsStripedOverDistantHolders(t *testing.T) {
+	const recordCount = 500
+	c := startChain(t, chainOptions{
+		powers: listEqualPowers(6), roundTrip: 200 * time.Millisecond, hasBackups: true, hasNonces: true,
+	})
+	origin := c.nodes[0]
+	origin.addRecords(1, 1000)
+	c.Run(time.Second)
+	origin.addRecords(recordCount-1, 1000)
+	c.nodes[1].isDiskHung = true
+	c.Run(500 * time.Millisecond)
+	require.Less(t, origin.confirmedKey, origin.lastKey, "one stripe has no holder")
+	c.nodes[1].isDiskHung = false
+	c.nodes[3].isRefusing, c.nodes[5].isRefusing = true, true
+	c.waitUntil(5*time.Second, "a confirmation", func() bool { return origin.confirmedKey == origin.lastKey })
+	var storedKeys []stream.Key
+	for _, holder := range []*testNode{c.nodes[1], c.nodes[3], c.nodes[5]} {
+		require.NotEmpty(t, holder.storedKeys)
+		storedKeys = append(storedKeys, holder.storedKeys...)
+	}
+	slices.Sort(storedKeys)
+	require.Len(t, slices.Compact(storedKeys), recordCount)
 }

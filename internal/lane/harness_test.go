@@ -66,8 +66,8 @@ type chainOptions struct {
 	roundTrip     time.Duration
 	capacityBytes int
 	// The last sharedKeyCount nodes belong to one validator.
-	sharedKeyCount int
-	hasBackups     bool
+	sharedKeyCount        int
+	hasBackups, hasNonces bool
 }
 
 func listEqualPowers(nodeCount int) []int64 { return slices.Repeat([]int64{10}, nodeCount) }
@@ -196,8 +196,8 @@ func (n *testNode) buildProtocols(node *mesh.Mesh) {
 	n.receiver = stream.NewReceiver[Entry](stream.Limits{MaxWaitingBytes: 64 << 20, MaxReleasedCount: 1 << 20})
 	n.Lanes = New(node, n, func(batch.Listener) batch.Transport { return tree.New(node, n) })
 	if n.chain.options.hasBackups {
-		n.confirmedKey, n.backups = 0, n.NewBackups(&n.testHolder)
 		n.node = n
+		n.confirmedKey, n.backups = 0, n.NewBackups(&n.testHolder)
 	}
 	n.HandleCommit(n.chain.commit)
 }

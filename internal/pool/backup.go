@@ -19,12 +19,12 @@ const (
 	originOverheadBytes = 1 << 10
 )
 
-// originLabel names an origin as one peer presents it, so no peer can change the records of another. It precedes each
-// transaction in the log. Its first byte is 1 if the peer has power, and otherwise 0.
+// originLabel names an origin's stripe as one peer presents it, so no peer can change the records of another. It
+// precedes each transaction in the log. Its first byte is 1 if the origin has power, and otherwise 0.
 type originLabel [12]byte
 
 func computeOriginLabel(request *lane.BackupRequest) (label originLabel) {
-	hash := sha256.Sum256(slices.Concat(request.Sender[:], request.Origin[:]))
+	hash := sha256.Sum256(slices.Concat(request.Sender[:], request.Origin[:], []byte{request.Stripe}))
 	if copy(label[1:], hash[:]); request.IsStaked {
 		label[0] = 1
 	}

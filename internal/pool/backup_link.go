@@ -69,6 +69,8 @@ func (l *laneLink) WasOtherSiteSaved() bool {
 	return l.hasOtherSite
 }
 
+func (l *laneLink) IsOrdered() bool { return !l.hasNonces }
+
 // changeBackup adds record, or with isRemoval removes the one with its key.
 func (l *laneLink) changeBackup(record streamlog.Record, isRemoval bool) {
 	if l.backups == nil {

@@ -121,8 +121,6 @@ type ledger struct {
 	// skippedHeight is that of the last SkipTo.
 	height, skippedHeight int64
 	maxBlockBytes         int
-	// skipsRecentBatches is set if the position of a transaction in the node's stream does not matter.
-	skipsRecentBatches bool
 }
 
 func newLedger(options Options, link *laneLink) *ledger {
@@ -167,7 +165,7 @@ func (l *ledger) acceptItem(accepted *item, price lane.Price) {
 
 // needsLane takes the pending item with a submission's hash, or nil.
 func (l *ledger) needsLane(known *item) bool {
-	return known == nil || !l.skipsRecentBatches || known.firstBatch == nil || l.getAge(known) >= sharedBlocks
+	return known == nil || !l.link.hasNonces || known.firstBatch == nil || l.getAge(known) >= sharedBlocks
 }
 
 // markLocal leaves marked suspended.

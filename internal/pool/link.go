@@ -47,6 +47,8 @@ type streamChange struct {
 // laneLink passes calls between the loop of the lanes and the pool's goroutines. It implements lane.Pool.
 type laneLink struct {
 	network Network
+	// hasNonces is set if the position of a transaction in the node's stream does not matter.
+	hasNonces bool
 	// service and backups belong to the loop.
 	service      lane.Service
 	backups      lane.BackupService

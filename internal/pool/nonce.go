@@ -74,7 +74,7 @@ type noncePool struct {
 }
 
 func newNoncePool(items *ledger, application NonceApplication) *noncePool {
-	items.skipsRecentBatches = true
+	items.link.hasNonces = true
 	return &noncePool{
 		ledger: items, application: application, checkSlot: make(chan struct{}, 1), accounts: map[fastpath.Sender]*account{},
 	}

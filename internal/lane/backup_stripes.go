@@ -1,0 +1,116 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/stream"
+)
+
+const (
+	// One distant connection with packet loss carries about 60 kB/s. If the order of the records does not matter, a node
+	// therefore opens up to maxStripeCount stripes, while each of them would take over maxStripeDelay.
+	maxStripeCount = 16
+	maxStripeDelay = 300 * time.Millisecond
+)
+
+// backupStripes is the state of the node's own backup.
+type backupStripes struct {
+	timer       *mesh.Timer
+	incarnation uint64
+	// senders has at least one element, and only one if isOrdered.
+	senders   []*backupSender
+	isOrdered bool
+	// current takes remainingBytes more before the next selection.
+	current        *backupSender
+	remainingBytes int
+	// lastKey is that of the last AddRecord, and confirmedKey that of the last ConfirmBackups.
+	lastKey, confirmedKey stream.Key
+	// replyDelay is the decaying maximum by which replies have exceeded a round trip.
+	replyDelay time.Duration
+}
+
+func (s *backupStripes) isHolder(peer *mesh.Peer) bool {
+	return slices.ContainsFunc(s.senders, func(sender *backupSender) bool { return sender.holder == peer })
+}
+
+// findWorstHolderRank lets a validator that commits alone use its own site at once, since the chain ends with that.
+func (b *Backups) findWorstHolderRank() replicaRank {
+	if b.isStandalone() {
+		return rankUnstaked
+	}
+	return b.sites.findWorstRank()
+}
+
+// selectSender returns the first stripe that is fast enough, or else a new one, or the fastest.
+func (b *Backups) selectSender() *backupSender {
+	if index := slices.IndexFunc(b.senders, func(sender *backupSender) bool {
+		return b.isOrdered || sender.estimateDelay() <= maxStripeDelay
+	}); index >= 0 {
+		return b.senders[index]
+	}
+	fastest := slices.MinFunc(b.senders, func(first, second *backupSender) int {
+		return cmp.Compare(first.estimateDelay(), second.estimateDelay())
+	})
+	if fastest.holder != nil && len(b.senders) < maxStripeCount {
+		added := &backupSender{Backups: b, stripe: byte(len(b.senders))}
+		if added.updateHolder(rankRemote); !b.isHolder(added.holder) && added.estimateDelay() < fastest.estimateDelay() {
+			b.senders = append(b.senders, added)
+			return added
+		}
+	}
+	return fastest
+}
+
+// AddRecord implements BackupService.
+func (b *Backups) AddRecord(record stream.Record) {
+	if b.remainingBytes <= 0 {
+		b.current, b.remainingBytes = b.selectSender(), targetSubmissionBytes/2
+	}
+	b.lastKey, b.remainingBytes = record.Key, b.remainingBytes-len(record.Transaction)
+	b.current.records, b.current.addedKey = append(b.current.records, pendingRecord{Record: record}), record.Key
+	b.current.unsentBytes += len(record.Transaction)
+	b.timer.FireWithin(submitPeriod)
+}
+
+// RemoveRecord implements BackupService.
+func (b *Backups) RemoveRecord(key stream.Key) {
+	for _, sender := range b.senders {
+		if sender.removeRecord(key) {
+			break
+		}
+	}
+	b.timer.FireWithin(tickInterval)
+}
+
+// flushRecords repeats while a record is pending, so that a lost holder is replaced.
+func (b *Backups) flushRecords() {
+	worstRank, hasRecords := b.findWorstHolderRank(), false
+	for _, sender := range b.senders {
+		sender.sendRecords(worstRank)
+		hasRecords = hasRecords || len(sender.records) > 0
+	}
+	b.remainingBytes = 0
+	if b.confirmRecords(); b.confirmedKey < b.lastKey {
+		b.timer.Reset(submitPeriod)
+	} else if hasRecords {
+		b.timer.Reset(tickInterval)
+	}
+}
+
+// confirmRecords is the only caller of ConfirmBackups. It reports the key before the first pending record that no other
+// disk has.
+func (b *Backups) confirmRecords() {
+	lastKey := b.lastKey
+	for _, sender := range b.senders {
+		if key, isFound := sender.findPendingKey(sender.storedKey + 1); isFound {
+			lastKey = min(lastKey, key-1)
+		}
+	}
+	if lastKey > b.confirmedKey {
+		b.confirmedKey = lastKey
+		b.pool.ConfirmBackups(lastKey)
+	}
+}
