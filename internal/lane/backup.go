@@ -149,7 +149,9 @@ func (b *Backups) HandleMessage(from *mesh.Peer, message []byte) error {
 		return fmt.Errorf("backup message has stripe %d and kind %d, expected at most %d and %d", header.Stripe, header.Kind,
 			maxStripeCount-1, kindRelayedReply)
 	case header.Kind == kindStore:
-		b.storeRecords(from, header, records)
+		if header.Origin != b.mesh.Self.ID {
+			b.storeRecords(from, header, records)
+		}
 	case header.Kind == kindRelay:
 		b.relayRequest(from, header, message[headerBytes:])
 	case header.Origin == b.mesh.Self.ID:
@@ -186,14 +188,16 @@ func (b *Backups) storeRecords(from *mesh.Peer, header backupHeader, records []s
 	})
 }
 
-// relayRequest draws a target for each attempt, since the last one may have failed.
+// relayRequest draws a target for each attempt, since the last one may have failed. It refuses a peer in another site,
+// since the target could be in that one.
 func (b *Backups) relayRequest(from *mesh.Peer, header backupHeader, encodedRecords []byte) {
 	source := &b.peers[from.Index].stripes[header.Stripe]
-	if source.relayTarget == nil || source.relayAttempt != header.Attempt || !b.sites.isRemoteReplica(source.relayTarget) {
+	if source.relayTarget == nil || source.relayAttempt != header.Attempt ||
+		b.sites.rankReplica(source.relayTarget, rankRemote) == rankNone {
 		source.relayTarget = b.selectHolder(nil, func(peer *mesh.Peer) bool { return peer == source.relayTarget }, rankRemote)
 	}
 	header.Origin, header.IsUnstaked, source.relayAttempt = from.ID, from.Power == 0, header.Attempt
-	if source.relayTarget == nil || header.IsUnstaked &&
+	if source.relayTarget == nil || source.relayTarget == from || from.IsProvenRemote() || header.IsUnstaked &&
 		(source.relayTarget.GetUnacknowledgedBytes() > maxPeerQueueBytes/2 || !b.relayLimiter.AllowN(b.mesh.GetClock(), 1)) {
 		header.Kind, header.IsRefused = kindRelayedReply, true
 		b.sendMessage(from, header, nil)

@@ -15,6 +15,9 @@ const (
 	// A holder fails if it answers no request for backupTimeout, two round trips, the transfer of one request, and twice
 	// the recent delay of replies.
 	backupTimeout = 700 * time.Millisecond
+	// After probePeriod without a request, an empty one shows whether the holder still has the pending records. A relay
+	// may have lost it.
+	probePeriod = time.Second
 )
 
 // pendingRecord stays in its list for a while after its removal.
@@ -143,7 +146,9 @@ func (s *backupSender) sendRecords(worstRank replicaRank) {
 		s.storedKey = s.addedKey
 	}
 	for s.unsentBytes = 0; s.holder != nil && s.hasWindow(); s.sendRequest() {
-		if _, hasUnsent := s.findPendingKey(s.sentKey + 1); !hasUnsent && s.getFirstKey() == s.sentFirstKey {
+		_, hasUnsent := s.findPendingKey(s.sentKey + 1)
+		isProbeDue := len(s.records) > 0 && len(s.requestBytes) == 0 && s.mesh.Now() >= s.waitingSince+probePeriod
+		if !hasUnsent && !isProbeDue && s.getFirstKey() == s.sentFirstKey {
 			return
 		}
 	}

@@ -89,14 +89,32 @@ func TestEachHolderIsInAnotherSiteAndHasEveryPredecessor(t *testing.T) {
 }
 
 func TestLostHolderIsReplacedWithoutANewRecord(t *testing.T) {
+	for _, isGuarded := range []bool{false, true} {
+		c := startChain(t, chainOptions{powers: listEqualPowers(4), hasBackups: true})
+		origin := c.nodes[0]
+		if isGuarded {
+			origin = c.addGuardedNode(origin)
+		}
+		origin.addRecords(3, 100)
+		lost := origin.waitForBackup(time.Second, 1)
+		lost.storedKeys = nil
+		lost.Kill()
+		c.Run(2 * time.Second)
+		origin.waitForBackup(0, 1)
+	}
+}
+
+// The origin has dialed through a proxy on its own host, so only its peers measure the distance.
+func TestOriginBehindAProxyIsNotItsOwnHolder(t *testing.T) {
 	c := startChain(t, chainOptions{powers: listEqualPowers(4), siteCount: 1, hasBackups: true})
-	origin := c.nodes[1]
-	origin.addRecords(3, 100)
-	lost := origin.waitForBackup(time.Second, 1)
-	lost.storedKeys = nil
-	lost.Kill()
-	c.Run(time.Second)
-	origin.waitForBackup(0, 1)
+	origin := c.nodes[3]
+	for _, node := range c.nodes[:3] {
+		node.Mesh.FindPeer(origin.ID).RoundTrip = 20 * time.Millisecond
+	}
+	c.Run(2 * time.Second)
+	origin.addRecords(1, 100)
+	require.NotSame(t, origin, origin.waitForBackup(time.Second, 1))
+	c.requireAcceptance(600*time.Millisecond, origin.submitNew(testTransactionBytes, 1))
 }
 
 func TestIsolatedSiteConfirmsNoBackupAfterARestartOfAllItsNodes(t *testing.T) {

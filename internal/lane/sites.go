@@ -33,6 +33,9 @@ const (
 	siteIsolated
 	// siteConnected: there is such a peer.
 	siteConnected
+	// siteDistant: the receiver is in another site, so the sender's is no concern of it. A proxy can hide that from the
+	// end that has dialed.
+	siteDistant
 )
 
 // sitePeer is the state for one peer.
@@ -125,7 +128,7 @@ func (s *siteTracker) hasOtherSite() bool {
 		switch known := s.peers[peer.Index]; {
 		case s.isRemoteReplica(peer) || s.mesh.Now() < settlingTime && peer.Power > 0 && peer.IsInOtherSite():
 			return true
-		case !peer.IsProvenRemote() && !known.isPaused:
+		case !peer.IsProvenRemote() && known.state != siteDistant && !known.isPaused:
 			peerWeight := max(float64(peer.Power), 1e-3)
 			if totalWeight += peerWeight; known.state != siteAlone {
 				weight += peerWeight
@@ -153,7 +156,7 @@ func (s *siteTracker) rankReplica(peer *mesh.Peer, worstRank replicaRank) replic
 	switch known := s.peers[peer.Index]; {
 	case !peer.IsUsable() || known.isPaused:
 		return rankNone
-	case s.isRemoteReplica(peer):
+	case s.isRemoteReplica(peer) || peer.Power > 0 && known.state == siteDistant:
 		rank = rankRemote
 	case worstRank == rankRelay && known.state == siteConnected && !peer.IsInOtherSite():
 		rank = rankRelay
@@ -210,9 +213,11 @@ func (s *siteTracker) AddPeer(peer *mesh.Peer) {
 
 func (s *siteTracker) RemovePeer(peer *mesh.Peer) { s.onRemovedPeer(peer) }
 
-func (s *siteTracker) AppendStatus(buffer []byte, _ *mesh.Peer) []byte {
+func (s *siteTracker) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
 	state, pauseFlag := siteAlone, byte(0)
-	if s.hasRemoteReplica() {
+	if to.IsProvenRemote() {
+		state = siteDistant
+	} else if s.hasRemoteReplica() {
 		state = siteConnected
 	} else if s.missingCommitCount > 0 {
 		state = siteIsolated
@@ -224,9 +229,9 @@ func (s *siteTracker) AppendStatus(buffer []byte, _ *mesh.Peer) []byte {
 }
 
 func (s *siteTracker) HandleStatus(from *mesh.Peer, section []byte) error {
-	if len(section) != 10 || siteState(section[0]) > siteConnected || section[1] > math.MaxInt8 || section[9] > 1 {
+	if len(section) != 10 || siteState(section[0]) > siteDistant || section[1] > math.MaxInt8 || section[9] > 1 {
 		return fmt.Errorf("lane status is %.16x, expected a state of at most %d, a height and a flag", section,
-			siteConnected)
+			siteDistant)
 	}
 	sender := &s.peers[from.Index]
 	sender.state, sender.heardAt = siteState(section[0]), s.mesh.Now()

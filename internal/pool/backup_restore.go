@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 )
@@ -62,8 +63,8 @@ func (l *ledger) listMissingRecords(records []*backupRecord) (missing []*backupR
 }
 
 // restoreRecords appends the records for which isRestorable is true. It ends at a missing one without an answer, since
-// the later ones would pass that. Each joins the streams of its predecessor. Its first check finds it if it has
-// committed since the answer, unless the node has skipped blocks.
+// the later ones would pass that. Each joins the streams that have all its predecessors. Its first check finds it if
+// it has committed since the answer, unless the node has skipped blocks.
 func (l *ledger) restoreRecords(
 	records []*backupRecord, isRestorable map[*backupRecord]bool, skippedHeight int64,
 ) (isComplete bool) {
@@ -72,7 +73,8 @@ func (l *ledger) restoreRecords(
 	if l.skippedHeight != skippedHeight {
 		return false
 	}
-	streams, isHeld := []uint64{rand.Uint64()}, false
+	var streams []uint64
+	isHeld := false
 	for _, record := range records {
 		known := l.byHash.findItem(record.hash)
 		isPending, hasAnswer := isRestorable[record]
@@ -82,6 +84,9 @@ func (l *ledger) restoreRecords(
 		case known == nil && (!hasAnswer || l.isFull()):
 			return false
 		case known == nil:
+			if len(streams) == 0 {
+				streams = []uint64{rand.Uint64()}
+			}
 			known = l.addItem(record.transaction, record.hash)
 			known.acceptedHeight, known.streams, known.isHeld = record.height, streams, isHeld
 			known.addedAt -= restoreBlocks
@@ -89,12 +94,23 @@ func (l *ledger) restoreRecords(
 		if hasAnswer && !known.isDelivered {
 			known.markDelivered(nil, l.clock-2*minResendBlocks-maxResendJitter)
 		}
-		if isHeld = isHeld || known.isHeld; known.streams != nil {
-			streams = known.streams
-		}
+		known.hasBackup, isHeld = known.isDelivered, isHeld || known.isHeld
+		streams = intersectStreams(streams, known.streams)
 	}
 	l.link.workSignal.Send()
 	return true
+}
+
+// intersectStreams returns later if the two have nothing in common, and earlier if later is empty.
+func intersectStreams(earlier, later []uint64) []uint64 {
+	if len(later) == 0 || isSameSlice(earlier, later) {
+		return earlier
+	}
+	common := slices.DeleteFunc(slices.Clone(later), func(stream uint64) bool { return !slices.Contains(earlier, stream) })
+	if len(common) == 0 || len(common) == len(later) {
+		return later
+	}
+	return common
 }
 
 func (n *noncePool) findObsoleteRecords(records []*backupRecord) (areObsolete []bool) {

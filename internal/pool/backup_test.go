@@ -155,3 +155,15 @@ func TestRestorationThatOverlapsABlockRepeatsNoCommit(t *testing.T) {
 	require.True(t, holder.ledger.restoreRecords(records, isRestorable, skippedHeight))
 	holder.requireReap("pending")
 }
+
+func TestHolderResendsWhatOnlyItsOwnApplicationRefuses(t *testing.T) {
+	holder, application := openPlainNode(t)
+	application.refusedPrefix.Store("cheap")
+	var texts []string
+	for index := range 4 {
+		texts = append(texts, padText(refusedResendBytes/2, "cheap", index))
+	}
+	holder.storeRequest(newRequest(1, 0, texts...))
+	require.Equal(t, texts[:2], listEntryTexts(holder.waitForResend(maxHolderTimeout)))
+	require.Equal(t, texts[2:], listEntryTexts(holder.commitAndResend(texts[:2]...)))
+}

@@ -20,6 +20,9 @@ const (
 	maxResendJitter = 10
 	// maxResentStreamCount bounds the work for one block.
 	maxResentStreamCount = 16
+	// A holder resends refusedResendBytes for each block of what its own application refuses, which may be stricter than
+	// the proposers'. Any peer can make it a holder.
+	refusedResendBytes = 128 << 10
 )
 
 // resendState is the ledger's view of the last block.
@@ -121,12 +124,17 @@ func (s *streamPool) listOverdue(ctx context.Context) (overdue [][]*item, height
 	return overdue, s.height
 }
 
+func (s *streamPool) isResendable(pending *item) bool {
+	return s.isProposable(pending) ||
+		pending.hasBackup && pending.refusalCount > 0 && !pending.isRemoved && s.refusedCreditBytes > 0
+}
+
 // findOverdueStreams returns the streams whose first valid item is overdue, oldest first. A backlog that blocks take in
 // order is not, and the later items of a stream that the application omits add no resends.
 func (s *streamPool) findOverdueStreams() (overdue []uint64) {
 	isSeen := map[uint64]bool{}
 	for _, pending := range s.items {
-		if s.isProposable(pending) && !isSeen[pending.streams[0]] {
+		if s.isResendable(pending) && !isSeen[pending.streams[0]] {
 			if isSeen[pending.streams[0]] = true; pending.passCount >= omittedPassCount && s.isOverdue(pending) {
 				overdue = append(overdue, pending.streams[0])
 			}
@@ -147,7 +155,7 @@ func (s *streamPool) listPassedItems(streams map[uint64]bool) (passed []*item) {
 	// needsAll is set once an item is listed whose streams are not all known.
 	needsAll := false
 	for _, next := range slices.Backward(s.items[:end]) {
-		if !s.isProposable(next) || len(passed) == 0 && next.passCount < omittedPassCount {
+		if !s.isResendable(next) || len(passed) == 0 && next.passCount < omittedPassCount {
 			continue
 		}
 		isTruncated := len(next.streams) == maxStreamCount
@@ -160,5 +168,12 @@ func (s *streamPool) listPassedItems(streams map[uint64]bool) (passed []*item) {
 		}
 	}
 	slices.Reverse(passed)
+	for index, next := range passed {
+		if next.refusalCount > 0 && s.refusedCreditBytes <= 0 {
+			return passed[:index]
+		} else if next.refusalCount > 0 {
+			s.refusedCreditBytes -= len(next.transaction)
+		}
+	}
 	return passed
 }

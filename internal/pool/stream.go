@@ -31,6 +31,8 @@ type streamFields struct {
 	isOvertaken bool
 	// isHeld is set while the item is beyond its stream's share of the next block, or follows such an item.
 	isHeld bool
+	// hasBackup is set once the node's backup of the item is due.
+	hasBackup bool
 	// streams holds the incarnations that have delivered the item.
 	streams []uint64
 }
@@ -64,11 +66,14 @@ type streamPool struct {
 	receiveMutex sync.Mutex
 	receiver     *stream.Receiver[receivedEntry]
 	checkState
+	streamLabels
 	maxBlockGas int64
 	// maxBlockCount is the number of transactions that a block can have, and requestBytes the limit of the last reapItems.
 	maxBlockCount, requestBytes int
 	shares                      *streamShares
 	hasHeldPeerItem             bool
+	// refusedCreditBytes is what the node may still resend of the backups that its own application refuses.
+	refusedCreditBytes int
 	// evictionHeights has the streams whose later entries the pool discards.
 	evictionHeights map[uint64]int64
 	// emptyBlockCount is the number of consecutive blocks that took no item.
@@ -83,6 +88,7 @@ func newStreamPool(items *ledger) *streamPool {
 	return &streamPool{
 		ledger: items, receiver: stream.NewReceiver[receivedEntry](receiverLimits),
 		propagationTimeout: defaultPropagationTimeout, requestBytes: math.MaxInt, evictionHeights: map[uint64]int64{},
+		streamLabels: streamLabels{overflowHeights: map[uint64]int64{}},
 	}
 }
 
@@ -160,14 +166,14 @@ func (s *streamPool) releaseTransaction(entry *receivedEntry, index int) {
 		known = s.addItem(entry.transactions[index], entry.hashes[index])
 	} else if isNew {
 		known = s.moveToEnd(known)
-		known.checkedFor, known.refusalCount, known.isHeld = 0, 0, false
+		known.checkedFor, known.refusalCount, known.isHeld, known.streams = 0, 0, false, nil
 	}
 	if known.local == nil {
 		known.addedAt = s.clock // Its origin's clock may be behind.
 		known.acceptedHeight = max(known.acceptedHeight, entry.height)
 	}
 	known.markDelivered(entry.source, s.clock)
-	if known.addStream(entry.incarnation); known.isHeld || isNew && s.shares.followsHeldItem(known) {
+	if s.addStream(known, entry.incarnation); known.isHeld || isNew && !s.shares.hasRoom(known, 0) {
 		s.shares.holdItem(known)
 	}
 }
@@ -266,6 +272,7 @@ func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
 	s.receiver.ExpireBelow(s.clock - lifetimeBlocks)
 	s.finishBlock(state, isCurrent)
 	s.resetChecks(state.Params.BlockInterval())
+	s.refusedCreditBytes = min(s.refusedCreditBytes, 0) + refusedResendBytes
 	s.holdItems()
 	s.evictHeldItems()
 	s.isCongested = s.findCongestion(s.listWaitingLocalItems, s.getAge) != nil
@@ -276,7 +283,7 @@ func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {
 func (s *streamPool) unblockSuccessors(old *item) {
 	if !old.isDelivered {
 		old.markDelivered(nil, s.clock)
-		old.addStream(unbatchedStream)
+		s.addStream(old, unbatchedStream)
 	}
 	if old.refusalCount > 0 {
 		s.withdrawItem(old)

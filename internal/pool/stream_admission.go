@@ -117,7 +117,7 @@ func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, a
 		admitted = s.addItem(bytes.Clone(transaction), hash)
 	}
 	s.applyCheck(admitted, result.Response)
-	if s.acceptItem(admitted, 0); admitted.isHeld || s.shares.followsHeldItem(admitted) {
+	if s.acceptItem(admitted, 0); admitted.isHeld || !s.shares.hasRoom(admitted, 0) {
 		s.shares.holdItem(admitted)
 	}
 	return result

@@ -111,6 +111,37 @@ func TestProposerWithAnOmittedBacklogTakesOtherOrigins(t *testing.T) {
 	require.Equal(t, []string{"b 1"}, node.proposeBlock(500, node))
 }
 
+func TestTransactionBehindAnOmittedBacklogTakesItsPositionAtASecondNode(t *testing.T) {
+	node, _ := openPlainNode(t)
+	node.deliverStream(append(listOmitted(10, 100), "shared", "held")...)
+	for range omittedPassCount {
+		node.proposeBlock(500, node)
+	}
+	require.ErrorIs(t, node.submitText("shared").Err, ErrDuplicate)
+	node.acceptAll("own")
+	require.Equal(t, []string{"shared", "own"}, slices.Concat(node.proposeBlock(500, node), node.proposeBlock(500, node)))
+}
+
+func TestOmittedBacklogInManyStreamsStopsNoOtherOrigin(t *testing.T) {
+	backlog := listOmitted(100, 100)
+	for name, listStream := range map[string]func(index int) []string{
+		"repeated": func(int) []string { return backlog },
+		"divided":  func(index int) []string { return backlog[index%10*10:][:10] },
+	} {
+		node, _ := openPlainNode(t)
+		node.deliverStream(backlog...)
+		for index := range 2 * maxStreamCount {
+			node.deliverStream(listStream(index)...)
+		}
+		node.deliverStream(append(slices.Clone(backlog), "held")...)
+		for range omittedPassCount {
+			node.proposeBlock(2500, node)
+		}
+		node.deliverTexts(1, "payment")
+		require.Equal(t, []string{"payment"}, node.proposeBlock(2500, node), name)
+	}
+}
+
 func TestOmittedBacklogTakesOnlyItsShareOfEachLimit(t *testing.T) {
 	const maxBlockBytes = 1 << 20
 	for name, test := range map[string]struct {

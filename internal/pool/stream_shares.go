@@ -10,9 +10,12 @@ const (
 	// The application omits an item that omittedPassCount blocks have passed over.
 	omittedPassCount = 4
 	// maxStreamCount bounds streamFields.streams.
-	maxStreamCount = 16
+	maxStreamCount = 32
 	// The streams divide sharedPart of a request. The rest covers the block's other content.
 	sharedPart = 7.0 / 8
+	// If omitted items exceed their part by excessPart, the shares shrink, up to maxShrinkCount times.
+	excessPart     = 1.0 / 16
+	maxShrinkCount = 3
 	// In one of oversizePeriod blocks, an omitted item that exceeds its share may take the whole request.
 	oversizePeriod = 4
 	// localStream stands for the node's own order, which includes items that no batch has brought.
@@ -22,16 +25,51 @@ const (
 // unbatchedStream stands for the unknown stream of an item that blocks take without a batch.
 var unbatchedStream = []uint64{0}
 
+// streamLabels is the state for streamFields.streams.
+type streamLabels struct {
+	// joinedStreams is the result of the last addition to sourceStreams. Consecutive items share both.
+	sourceStreams, joinedStreams []uint64
+	// overflowHeights has the streams that hold an item which had no room to list them.
+	overflowHeights map[uint64]int64
+}
+
+func isSameSlice(first, second []uint64) bool {
+	return len(first) == len(second) && (len(first) == 0 || &first[0] == &second[0])
+}
+
 // addStream takes a slice of one incarnation, which items share.
-func (i *item) addStream(incarnation []uint64) {
-	if i.streams == nil {
-		i.streams = incarnation
-	} else if len(i.streams) < maxStreamCount && !slices.Contains(i.streams, incarnation[0]) {
-		i.streams = slices.Concat(i.streams, incarnation)
+func (s *streamPool) addStream(target *item, incarnation []uint64) {
+	switch {
+	case target.streams == nil:
+		target.streams = incarnation
+	case slices.Contains(target.streams, incarnation[0]):
+	case len(target.streams) == maxStreamCount:
+		s.overflowHeights[incarnation[0]] = s.height
+	default:
+		if !isSameSlice(target.streams, s.sourceStreams) || s.joinedStreams[len(target.streams)] != incarnation[0] {
+			s.sourceStreams, s.joinedStreams = target.streams, slices.Concat(target.streams, incarnation)
+		}
+		target.streams = s.joinedStreams
 	}
 }
 
-// getShareStream returns the stream whose share the item uses.
+// listPositions yields each stream in which the item has a position. A known stream replaces the unknown one.
+func (i *item) listPositions(yield func(stream uint64) bool) {
+	for _, stream := range i.streams {
+		if (stream != unbatchedStream[0] || len(i.streams) == 1 && i.local == nil) && !yield(stream) {
+			return
+		}
+	}
+	if i.local != nil {
+		yield(localStream)
+	}
+}
+
+func (i *item) hasSamePositions(other *item) bool {
+	return other != nil && isSameSlice(i.streams, other.streams) && (i.local == nil) == (other.local == nil)
+}
+
+// getShareStream returns the stream whose need the item counts for.
 func (i *item) getShareStream() uint64 {
 	if index := slices.IndexFunc(i.streams, func(stream uint64) bool { return stream != unbatchedStream[0] }); index >= 0 {
 		return i.streams[index]
@@ -42,22 +80,31 @@ func (i *item) getShareStream() uint64 {
 	return unbatchedStream[0]
 }
 
-// streamShares limits the streams that start with an omitted item, for one block. What it holds back of a stream is
-// always a suffix. A nil value holds nothing back.
+// streamShares limits the streams that start with an omitted item, for one block. A stream ends at the first item that
+// is held back. An item with several positions is held back only if none of them has room. A nil value holds nothing.
 type streamShares struct {
 	// remainingCosts has the limited streams.
 	remainingCosts map[uint64]float64
 	isEnded        map[uint64]bool
-	// isClosed is set once an item is held back whose streams are not all known.
-	isClosed bool
+	// overflowHeights is that of the pool. All those streams end with an item that cannot list all of its own.
+	overflowHeights map[uint64]int64
+	isOverflowEnded bool
+	// isTurn is set if one item may take the whole request.
+	isTurn bool
 }
 
-// followsHeldItem reports whether one of next's streams has ended. A known stream replaces the unknown one.
-func (s *streamShares) followsHeldItem(next *item) bool {
-	return s != nil && (s.isClosed || s.isEnded[next.getShareStream()] || next.local != nil && s.isEnded[localStream] ||
-		slices.ContainsFunc(next.streams, func(stream uint64) bool {
-			return stream != unbatchedStream[0] && s.isEnded[stream]
-		}))
+func (s *streamShares) hasRoom(next *item, cost float64) bool {
+	if s == nil {
+		return true
+	}
+	for stream := range next.listPositions {
+		remaining, isLimited := s.remainingCosts[stream]
+		_, isOverflow := s.overflowHeights[stream]
+		if !s.isEnded[stream] && (!isOverflow || !s.isOverflowEnded) && (!isLimited || cost <= max(remaining, 0)) {
+			return true
+		}
+	}
+	return false
 }
 
 // holdItem ends all streams of held, unless the application has refused it.
@@ -69,7 +116,7 @@ func (s *streamShares) holdItem(held *item) {
 		s.isEnded[stream] = true
 	}
 	s.isEnded[localStream] = s.isEnded[localStream] || held.local != nil
-	s.isClosed = s.isClosed || len(held.streams) == maxStreamCount
+	s.isOverflowEnded = s.isOverflowEnded || len(held.streams) == maxStreamCount
 }
 
 // computeCost returns the largest part that pending takes of any limit of a request: bytes, gas, or count. The count
@@ -83,71 +130,133 @@ func (s *streamPool) computeCost(pending *item) float64 {
 		float64(s.meanCheckDuration)/float64(s.checkBudget))
 }
 
-// holdItems decides, before the first check of a block, which items are neither checked nor proposed in it.
+// holdItems decides, before the first check of a block, which items are neither checked nor proposed in it. It holds
+// none unless the application omits the oldest item. It may then omit a whole request's worth, so every stream gets an
+// equal part of a request, or all that it needs.
 func (s *streamPool) holdItems() {
-	s.shares, s.hasHeldPeerItem = s.computeShares(), false
+	maps.DeleteFunc(s.overflowHeights, func(_ uint64, height int64) bool { return height < s.height-lifetimeBlocks })
+	share, omittedPart := s.computeShare()
+	if share == 0 {
+		s.shares = nil
+		s.applyShares()
+		return
+	}
+	// The items of one stream can also use the shares of others that have them.
+	for range 1 + maxShrinkCount {
+		s.shares = s.limitStreams(share)
+		omittedCost := s.applyShares()
+		if s.shares.isTurn || omittedCost <= omittedPart+excessPart {
+			return
+		}
+		share *= omittedPart / omittedCost
+	}
+}
+
+// applyShares returns the cost of the omitted items that it does not hold back.
+func (s *streamPool) applyShares() (omittedCost float64) {
+	s.hasHeldPeerItem = false
+	var lastHeld *item
 	for _, pending := range s.items {
 		if pending.isHeld = false; s.shares == nil {
 			continue
 		}
-		stream := pending.getShareStream()
-		remaining, isLimited := s.shares.remainingCosts[stream]
-		if remaining -= s.computeCost(pending); isLimited && remaining < 0 || s.shares.followsHeldItem(pending) {
-			s.shares.holdItem(pending)
+		if pending.isHeld = pending.hasSamePositions(lastHeld); pending.isHeld {
+			continue
+		}
+		cost := s.computeCost(pending)
+		if !s.shares.hasRoom(pending, cost) {
 			s.hasHeldPeerItem = s.hasHeldPeerItem || pending.local == nil
-		} else if isLimited {
-			s.shares.remainingCosts[stream] = remaining
+			if s.shares.holdItem(pending); pending.refusalCount == 0 {
+				lastHeld = pending
+			}
+			continue
+		}
+		for stream := range pending.listPositions {
+			if remaining, isLimited := s.shares.remainingCosts[stream]; isLimited {
+				s.shares.remainingCosts[stream] = remaining - cost
+			}
+		}
+		if pending.passCount >= omittedPassCount {
+			omittedCost += cost
 		}
 	}
+	return omittedCost
 }
 
-// computeShares returns nil, for the order of release, unless the application omits the oldest item. It may then omit
-// a whole request's worth, so every stream gets an equal part of a request, or all that it needs.
-func (s *streamPool) computeShares() *streamShares {
+// computeShare returns zero if no stream needs a limit. omittedPart is what the streams without an omitted item leave.
+func (s *streamPool) computeShare() (share, omittedPart float64) {
 	if first := slices.IndexFunc(s.items, s.isProposable); first < 0 || s.items[first].passCount < omittedPassCount {
-		return nil
+		return 0, 0
 	}
-	costs := map[uint64]float64{}
-	var omittedHeads []*item
+	costs, isOmitted := map[uint64]float64{}, map[uint64]bool{}
 	for _, pending := range s.items {
 		if stream := pending.getShareStream(); s.isProposable(pending) {
-			if costs[stream] == 0 && pending.passCount >= omittedPassCount {
-				omittedHeads = append(omittedHeads, pending)
+			if costs[stream] += s.computeCost(pending); pending.passCount >= omittedPassCount {
+				isOmitted[stream] = true
 			}
-			costs[stream] += s.computeCost(pending)
 		}
 	}
 	remaining := sharedPart
 	for index, cost := range slices.Sorted(maps.Values(costs)) {
-		if share := remaining / float64(len(costs)-index); cost > share {
-			return s.limitStreams(omittedHeads, share, len(costs))
+		if equalPart := remaining / float64(len(costs)-index); cost > equalPart {
+			share = equalPart
+			break
 		}
 		remaining -= cost
 	}
-	return nil
+	omittedPart = sharedPart
+	for stream, cost := range costs {
+		if !isOmitted[stream] {
+			omittedPart -= min(cost, share)
+		}
+	}
+	return share, omittedPart
 }
 
-// limitStreams takes the first item of each stream to limit. Those above share take turns with their joint shares.
-func (s *streamPool) limitStreams(heads []*item, share float64, streamCount int) *streamShares {
-	shares := &streamShares{remainingCosts: map[uint64]float64{}, isEnded: map[uint64]bool{}}
+// limitStreams gives share to each stream that starts with an omitted item. The first items that exceed it take turns
+// with their joint shares.
+func (s *streamPool) limitStreams(share float64) *streamShares {
+	shares := &streamShares{
+		remainingCosts: map[uint64]float64{}, isEnded: map[uint64]bool{}, overflowHeights: s.overflowHeights,
+	}
+	heads, headCount := map[uint64]*item{}, 0
 	var oversized []*item
-	for _, head := range heads {
-		if shares.remainingCosts[head.getShareStream()] = share; s.computeCost(head) > share {
-			oversized = append(oversized, head)
+	var previous *item
+	for _, pending := range s.items {
+		if !s.isProposable(pending) || pending.hasSamePositions(previous) {
+			continue
+		}
+		isHead := false
+		for stream := range pending.listPositions {
+			if heads[stream] == nil {
+				if heads[stream], isHead = pending, true; pending.passCount >= omittedPassCount {
+					shares.remainingCosts[stream] = share
+				}
+			}
+		}
+		if previous = pending; isHead {
+			if headCount++; pending.passCount >= omittedPassCount && s.computeCost(pending) > share {
+				oversized = append(oversized, pending)
+			}
 		}
 	}
 	jointShare := share * float64(len(oversized))
 	for index := range oversized {
 		head := oversized[(index+int(s.height/oversizePeriod))%len(oversized)]
 		cost := s.computeCost(head)
-		if index == 0 && cost > jointShare && (s.height%oversizePeriod == 0 || len(oversized) == streamCount) {
+		if index == 0 && cost > jointShare && (s.height%oversizePeriod == 0 || len(oversized) == headCount) {
 			for stream := range shares.remainingCosts {
 				shares.remainingCosts[stream] = 0
 			}
-			jointShare = cost
+			jointShare, shares.isTurn = cost, true
 		}
 		if cost <= jointShare {
-			shares.remainingCosts[head.getShareStream()], jointShare = cost, jointShare-cost
+			jointShare -= cost
+			for stream := range head.listPositions {
+				if heads[stream] == head {
+					shares.remainingCosts[stream] = cost
+				}
+			}
 		}
 	}
 	return shares

@@ -188,16 +188,16 @@ func TestOmittedBacklogLeavesRoomForOtherOrigins(t *testing.T) {
 	const blockBytes = 5 * (1 + blockOverheadBytes)
 	node, _ := openPlainNode(t)
 	node.deliverTexts(1, "a", "b", "c", "d", "e", "f")
-	node.deliverTexts(1, "f", "g") // The second follows one of the backlog.
+	node.deliverTexts(1, "f", "g") // The first has an earlier position here.
 	node.deliverTexts(1, "x")
 	for range omittedPassCount {
 		require.Equal(t, []string{"a", "b", "c", "d", "e"}, node.reapTexts(blockBytes))
 		node.commitBlock()
 	}
-	require.Equal(t, []string{"a", "b", "x"}, node.reapTexts(blockBytes))
-	node.commitBlock("x")
+	require.Equal(t, []string{"a", "f", "x"}, node.reapTexts(blockBytes))
+	node.commitBlock("f", "x")
 	node.deliverTexts(1, "y")
-	require.Equal(t, []string{"a", "b", "c", "y"}, node.reapTexts(blockBytes))
+	require.Equal(t, []string{"a", "b", "c", "g", "y"}, node.reapTexts(blockBytes))
 }
 
 func TestConsecutiveSequencesAreAcceptedAcrossCommits(t *testing.T) {

@@ -14,3 +14,12 @@ Resends keep streams apart, since a merged one would be held back as a whole. Ba
 **Cost:** An origin's omitted backlog now delays its own later transactions from seven eighths of a block, or once its checks take two thirds of an interval.
 
 **Tests:** `TestOmittedBacklogTakesOnlyItsShareOfEachLimit`, `TestTransactionsThatExceedTheirSharesTakeTurns`, `TestOmittedBacklogsDoNotFillThePool`, `TestProposerWithAnOmittedBacklogTakesOtherOrigins`, `TestClientGetsTheFirstRefusal`.
+
+## Later finds
+
+A further model broke that fix twice, on real processes.
+
+| Symptom | Cause | Fix and test |
+|---|---|---|
+| A client sent a held transaction to the other nodes too, and all their later ones waited | An item was held if any of its streams had ended, and then ended the others | It is held only if none has room. `TestTransactionBehindAnOmittedBacklogTakesItsPositionAtASecondNode` |
+| After two or three restarts of the backlog's origin, nothing committed | Each resend and restart adds a stream to an item. At 16, a held item ended every stream | Beyond 32, it ends only the streams that some item could not list. `TestOmittedBacklogInManyStreamsStopsNoOtherOrigin` |

@@ -30,8 +30,34 @@ Only the last was built.
 
 ## Costs
 
-COSTS
+Three validators and a standby ran as real processes on five cores, with round trips of 8 to 90 ms, for 15 s. Each figure has the range of three runs, which alternated.
+With so few nodes, each one is the holder of a quarter of all traffic. Among 200, the share is a fiftieth of that.
+
+| Transfers/s | Build | Acceptance p50; p99, ms | CPU per node and block, ms | Written per node in a run, MB | Sent per node and block, kB | Refusals |
+|---|---|---|---|---|---|---|
+| 20 | Before | 12 to 14; 160 to 204 | 41 to 46 | 4.2 | 22 to 24 | 3 to 4 |
+| | After | 14; 155 to 168 | 45 to 47 | 4.5 to 4.6 | 24 to 26 | 1 to 4 |
+| 3,000 | Before | 101 to 102; 212 to 243 | 162 to 165 | 17.1 to 17.3 | 578 to 588 | 4 to 17 |
+| | After | 101 to 102; 216 to 231 | 157 to 175 | 20.1 to 20.5 | 696 to 757 | 4 to 23 |
+| 9,000 | Before | 110 to 121; 378 to 412 | 298 to 331 | 41 to 42 | 1,617 to 1,630 | 1,033 to 2,125 |
+| | After | 125 to 153; 368 to 427 | 317 to 349 | 49 to 50 | 2,090 to 2,108 | 24 to 1,331 |
+
+All runs kept their pace and rate, and no submission was unanswered.
+
+The worst case is one busy origin whose other sites are all far away, on lossy links. `hot-sender.json` has 1.5% loss, 20 Mbit/s and 2,500 transfers/s on offer, and missed that rate before too.
+These are runs in virtual time with `--machine small`, one for each of the seeds 104, 7 and 8.
+
+| Build | Transfers/s | Unanswered |
+|---|---|---|
+| Before | 2,077; 2,328; 2,243 | 49; 110; 19 |
+| One holder | 1,656; 1,728; not run | 13,610; 13,854 |
+| Up to 16 stripes, each with a holder (chosen) | 1,844; 1,967; 2,170 | 7,727; 3,938; 3,983 |
+| Stripes that change their holder after 300 ms, and send only what is unconfirmed | 1,830; 1,895; 1,983 | 7,852; 3,914; 3,898 |
+
+So such an origin loses about a tenth of its rate. With an external application it cannot stripe, because a holder needs the predecessors, and gets what one connection carries.
 
 ## Wrong guesses
 
 - The first version searched the hashes of pruned blocks for `data/stream-peers`, before that database is open, and so loaded nothing. Only a script with real processes showed it.
+- I expected one holder to suffice, since the nearest other site is usually close. See the costs.
+- A model that wrote none of it broke the first version in five ways within 20 minutes: [holders](../bugs/backup-without-effect.md) and [shares](../bugs/omitted-backlog-stops-others.md#later-finds).
