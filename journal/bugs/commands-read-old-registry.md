@@ -15,3 +15,12 @@ registry's latest credential. A migration refuses a name that has other keys in 
 **Test:** `TestCommandsSeeChangesOfAnotherAdministrator` (real binary), `TestMigratingNodeKeepsItsKeysInTheTargetAndNamesAreNotMerged`.
 
 **Cost:** One more exchange with a majority per command. If no majority answers and packets are dropped, it takes the handshake timeout of 5 s.
+Three alternating runs on three cores, with the median of five commands in each:
+
+| Command | Keys | 0.4.0 | With the fix |
+|---|---|---|---|
+| `signer set-operator` | 60 | 101 to 133 ms | 121 to 134 ms |
+| `signer set-operator` | 5,000 | 936 to 1,129 ms | 1,199 to 1,251 ms |
+| `key list` | 60 | 24 to 30 ms | 40 to 42 ms |
+| `key list` | 5,000 | 137 to 163 ms | 253 to 286 ms |
+| `signer status` | 5,000 | 513 to 653 ms | 585 to 618 ms |
