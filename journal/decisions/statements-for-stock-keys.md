@@ -49,3 +49,9 @@ let no imported key resume. The first is the only safe import after a power loss
 
 A replica that starts without its volume advances the marker beside it, so the original log then counts as a copy. Advancing the marker only at a log's first vote
 was not built: a native replica also promises attestations and pending claims, and each kind of record would have to advance it. The manual names the condition.
+
+## Reproductions
+
+Two needed adapted copies, with unchanged checks, and then pass. `repeated_export_abandons_lock` attaches its RPC after the first export, since an RPC that is down now
+refuses that export. `repeated_recovery_lifts_stop_height` gives the first recovery 2 s, since a nonce claim ends within its 15 s.
+Three end at a refusal of their trigger: the command line of 0.3.0, a migration to replicas of 0.4.0, and a corrected genesis after round 0.
