@@ -28,8 +28,8 @@ type ownKey struct {
 func (n *node) openSigner() (err error) {
 	n.signer, err = client.NewMultiplexer(n.home, n.env, client.MultiplexerOptions{
 		Standby: n.config.Standby, ChainID: n.genesis.ChainID, MaxKeyCount: maxKeyCount,
-		HasNodeClone: func() bool { return n.host.HasClone() },
-		Deliver:      n.handleSignerOutput, Hooks: n.hooks.Signer,
+		GetNodeCloneTime: func() time.Time { return n.host.GetCloneTime() },
+		Deliver:          n.handleSignerOutput, Hooks: n.hooks.Signer,
 		Links: proofenc.LinkSource{LoadAfter: n.loadLinkAfter, LoadRetained: n.loadRetainedLink},
 	})
 	if err == nil {

@@ -63,11 +63,13 @@ func (h *Host) exchangeCloneProofs(reporter *connection, conflict *p2ppb.Identit
 	reporter.sendControl(&p2ppb.Control{CloneProof: own})
 }
 
-// HasClone reports whether another process has recently proven that it runs with this node's key. Unlike
-// GetIdentityConflict, no peer can make it true.
-func (h *Host) HasClone() bool {
-	provenAt := h.cloneProvenAt.Load()
-	return provenAt != nil && time.Since(*provenAt) <= conflictReportDuration
+// GetCloneTime returns when another process has last proven that it runs with this node's key, or the zero time if that
+// is not recent. Unlike GetIdentityConflict, no peer can invent it.
+func (h *Host) GetCloneTime() time.Time {
+	if provenAt := h.cloneProvenAt.Load(); provenAt != nil && time.Since(*provenAt) <= conflictReportDuration {
+		return *provenAt
+	}
+	return time.Time{}
 }
 
 func (h *Host) reportIdentityConflict(reporter *connection, conflict *p2ppb.IdentityConflict) {

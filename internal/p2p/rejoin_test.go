@@ -54,8 +54,8 @@ func TestReportSharedNodeKeyToBothNodes(t *testing.T) {
 	second := startHost(t, sharedOptions)
 	waitUntil(t, func() bool { return hosts[1].GetIdentityConflict() != "" && second.GetIdentityConflict() != "" })
 	require.Contains(t, second.GetIdentityConflict(), "same node key")
-	waitUntil(t, func() bool { return hosts[1].HasClone() && second.HasClone() })
-	require.False(t, hosts[0].HasClone())
+	waitUntil(t, func() bool { return !hosts[1].GetCloneTime().IsZero() && !second.GetCloneTime().IsZero() })
+	require.Zero(t, hosts[0].GetCloneTime())
 }
 
 func TestTalkOnlyToSentriesInSentryMode(t *testing.T) {

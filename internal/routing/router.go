@@ -39,7 +39,7 @@ const (
 	// A message of up to maxUrgentBytes overtakes bulk data, and waits for batchDelay for others to share its packet.
 	maxUrgentBytes = 8 << 10
 	batchDelay     = 5 * time.Millisecond
-	// maxBacklogBytes of unacknowledged data keep further messages from a peer.
+	// maxBacklogBytes of unacknowledged data keep further messages from a peer, and twice as many a small veto.
 	maxBacklogBytes = mesh.MaxUnacknowledgedBytes / 4
 	// maxRememberedMessages bounds each of the sets that suppress copies.
 	maxRememberedMessages = 1 << 14
@@ -146,7 +146,11 @@ func (r *Router) acceptMessage(message *signedMessage) {
 
 // sendMessage ignores a nil peer.
 func (r *Router) sendMessage(peer *mesh.Peer, kind byte, to target, remainingHops byte, message *signedMessage) {
-	if peer == nil || peer.GetUnacknowledgedBytes() > maxBacklogBytes {
+	backlogLimit := maxBacklogBytes
+	if message.IsVeto && len(message.encoded) <= maxUrgentBytes {
+		backlogLimit *= 2
+	}
+	if peer == nil || peer.GetUnacknowledgedBytes() > backlogLimit {
 		return
 	}
 	hop := append(binary.BigEndian.AppendUint64([]byte{kind}, uint64(to)), remainingHops)

@@ -10,14 +10,14 @@
 
 | Bug | How the veto failed | What ends it | Family in the simulator, and failing seeds of 16 without the fix |
 |---|---|---|---|
-| signer-6 | Vetoes arrived one by one, and each replica returned by a peer proof of the other two | A vetoed replica gets no proof from provisional peers | 0: 1 |
+| signer-6 | Vetoes arrived one by one, and each replica returned by a peer proof of the other two | A vetoed replica gets no proof from provisional peers | 0: 4 |
 | fence-1 | A restart forgot that a copy had superseded a peer, and signed with that peer again | Incarnations are logged. With a restored log, the peer's announcement is vetoed | 1: 1 |
-| fence-2 | A single replica vetoed only one of the three that replaced it | A member vetoes every replacement | 2: 3 |
-| fence-3 | The original returned by a peer proof, so neither side sent a challenge | Announcements repeat | 3: 4 |
-| fence-4 | The clone did not know the replica keys of `signer replace` | The consensus key signs | 4: 4 |
-| fence-5 | The image had the node key too, and peers kept only one of the two nodes | The nodes prove to each other that both run. Floods of vetoes reach the origin's node ID | 5: 8 |
-| fence-6 | A retired source did not veto (a). A clone without a node retired for its original (b) | A retired replica vetoes. A handover's target announces which indexes have retired | 6: 2, and 7: 11 |
-| fence-7 | With 1,000 keys each veto visited every key, took up to 41 s, and was sent four times only | Vetoes and requests go to their key alone, and announcements repeat | Not modelled: the simulator has no processing time |
+| fence-2 | A single replica vetoed only one of the three that replaced it | A member vetoes every replacement | 2: 6 |
+| fence-3 | The original returned by a peer proof, so neither side sent a challenge | Announcements repeat | 3: 5 |
+| fence-4 | The clone did not know the replica keys of `signer replace` | The consensus key signs | 4: 6 |
+| fence-5 | The image had the node key too, and peers kept only one of the two nodes | The nodes prove to each other that both run. Floods of vetoes reach the origin's node ID | 5: 9 |
+| fence-6 | A retired source did not veto (a). A clone without a node retired for its original (b) | A retired replica vetoes. A handover's target announces which indexes have retired | 6: 1, and 7: 16 |
+| fence-7 | With 1,000 keys each veto visited every key, took up to 41 s, and was sent four times only | One veto covers all keys, and announcements repeat | Not modelled: the simulator has no processing time |
 
 The simulator had missed them because its only profile with such clones had no restart, cut or command, and its vetoes nearly always preceded the halt proof. `planned-halt` has those faults, delays and loses
 vetoes, and checks that no two disjoint majorities stay unfenced.

@@ -21,7 +21,9 @@ This is still no proof: the veto must arrive within two rounds. [Round windows](
 | Repeat the challenge through the collector | Every signer would do a majority read twice a second until the claims, and attesters would record a request of a handover's source. Not built |
 | Keep the old veto, and sign it with the consensus key | Rejected on paper. It does not name the identity, so any validator could put replica A's nonce under B's identity into a challenge, and B would fence A for good |
 | A veto fences the receiver's whole cluster | Rejected. One cloned replica whose veto crosses its original's would stop all three. Two majorities share an index, so a veto per index suffices, once peers pass announcements on and evict a vetoed peer |
-| One veto fences all keys of a process | Rejected. Whoever holds one consensus key could then stop the cluster's other keys. The cause of the 41 s delay with 1,000 keys was a pass over all keys per veto, not their number |
+| A veto for each key, and no other | Built first, on the guess that a pass over all keys per veto was the only cause of the 41 s delay with 1,000 keys. It passed 5 of 8 runs. In the others, under a load average of 150 to 240 on 32 cores, hundreds of keys stayed unfenced for 30 s. Their logs were not kept. The likely cause is answers of 236 KB, twice a second, against a budget of 192 KiB a second |
+| One veto for all keys, by any consensus key | Rejected. Whoever holds one key could stop the cluster's others |
+| One veto for all keys, by the replica key that a clone shares (chosen, with a veto for each key where the replica keys differ) | One small message, which overtakes bulk data and has twice the backlog limit |
 | Announcements (chosen) | One payload per node. The end of the announcements is the acknowledgement, so nothing else is retried |
 
 For the superseded replica that a restart readmitted, a veto is not needed if the log is intact: a replica now logs a peer's incarnation before it replies, and a halt proof starts from the logged ones.
@@ -31,11 +33,12 @@ incarnation, which no earlier process can, and the peer only carries that proof.
 
 ## What went wrong on the way
 
-- Announcements at a fixed 500 ms raised the messages of an overloaded recovery from under 426 to 576 a minute, and failed `TestSendFewerRecoveryMessagesInOverloadAndStillRecover`. The interval now includes the overload delay, as rounds do.
+- Announcements at a fixed 500 ms raised the messages of an overloaded recovery from under 426 to 576 a minute, and failed `TestSendFewerRecoveryMessagesInOverloadAndStillRecover`. The interval then included the overload delay, up to 8 s. That was wrong for a member, since the other validators need not be overloaded. Only fenced replicas slow down now.
 - A suspended target announced itself, was vetoed by its restored source, and then needed two statements. It cannot sign, so it no longer announces.
 - A vetoed replica showed each new nonce to its original, which vetoed it again twice a second. With logged vetoes that was a write each time.
 - With their flood restored from 200 to 500 messages, two tests of `internal/routing` showed that a node's own broadcasts could get it disconnected, and so stop its vetoes. It now drops the excess itself.
 - A late veto of a continuous member stayed in its log, and would have blocked a restart in any later halt. It now ends with the next height.
+- A model that wrote none of this [broke it in three ways](../bugs/gaps-in-announcements.md), and a test of real processes in a fourth.
 - The stored veto was first reported before the log line of the start, where nobody looks. It now follows the first verified height.
 
 ## Costs

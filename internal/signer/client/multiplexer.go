@@ -38,9 +38,9 @@ type MultiplexerOptions struct {
 	Hooks   Hooks
 	// Links is that of session.Config. It must not call the Multiplexer.
 	Links proofenc.LinkSource
-	// HasNodeClone, which may be nil, reports whether another running process has proven that it has the node's key. It
-	// must not call the Multiplexer.
-	HasNodeClone func() bool
+	// GetNodeCloneTime, which may be nil, returns when another running process has last proven that it has the node's
+	// key, or the zero time. It must not call the Multiplexer.
+	GetNodeCloneTime func() time.Time
 }
 
 // Hooks lets a test network make a node lie to its signer. Nil functions are skipped.
@@ -258,7 +258,9 @@ func (m *Multiplexer) applyChange(change func(now time.Duration)) bool {
 	}
 	now := time.Since(m.started)
 	m.group.SetOverloadDelay(m.environment.Overload.GetDelay())
-	m.group.SetNodeClone(m.options.HasNodeClone != nil && m.options.HasNodeClone())
+	if getTime := m.options.GetNodeCloneTime; getTime != nil {
+		m.group.SetNodeCloneTime(max(0, getTime().Sub(m.started)))
+	}
 	change(now)
 	output := m.group.Flush()
 	frames := map[int][]*protocol.NodeFrame{}

@@ -17,11 +17,16 @@ type Announcement struct {
 	ClusterTag uint64 `json:"cluster_tag,string"`
 	Index      uint32 `json:"index"`
 	Process    uint64 `json:"process,string"`
+	// ReplicaKeyTag is that of the replica key with which the announcer can verify a veto for all keys.
+	ReplicaKeyTag uint64 `json:"replica_key_tag,string"`
 	// IsReplacement means that an operator has declared another cluster dead.
 	IsReplacement bool `json:"replacement,omitempty"`
 	// RetiredIndexes has a bit for each replica of the source whose retirement has activated a handover.
 	RetiredIndexes uint32 `json:"retired_indexes,omitempty"`
 }
+
+// GetKeyTag returns the ReplicaKeyTag of replicaKey.
+func GetKeyTag(replicaKey chain.PublicKey) uint64 { return GetTag(chain.Hash(replicaKey)) }
 
 // SignBytes returns what the consensus key signs in order to veto the announcement.
 func (a Announcement) SignBytes(key Key) []byte {
@@ -31,11 +36,18 @@ func (a Announcement) SignBytes(key Key) []byte {
 	return signBytes
 }
 
+// GetProcess returns the fields that name the process, which are the same for all its keys.
+func (a Announcement) GetProcess() Announcement {
+	return Announcement{ClusterTag: a.ClusterTag, Index: a.Index, Process: a.Process, ReplicaKeyTag: a.ReplicaKeyTag}
+}
+
 // MemberVeto says that a process which conflicts with Announcement was running after the announced one had started. The
 // consensus key signs it, so it holds whatever replica keys the two processes have.
 type MemberVeto struct {
 	Announcement
-	Signature chain.Signature `json:"signature"`
+	// CoversAllKeys means that the named replica key has signed it instead, as GetProcess for the zero Key.
+	CoversAllKeys bool            `json:"all_keys,omitempty"`
+	Signature     chain.Signature `json:"signature"`
 }
 
 // KeyAnnouncement is an Announcement between replicas.

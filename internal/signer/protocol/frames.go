@@ -156,7 +156,8 @@ type NodeControl struct {
 	// Announcements are those of the key's other processes, and MemberVetoes answer this replica's own.
 	Announcements []Announcement `json:"announcements,omitempty"`
 	MemberVetoes  []MemberVeto   `json:"member_vetoes,omitempty"`
-	// HasNodeClone means that another running process has proven that it has the node's key.
+	// HasNodeClone means that another running process has proven that it has the node's key, since the replica
+	// began to announce itself.
 	HasNodeClone bool `json:"has_node_clone,omitempty"`
 	// Command relays a Retire or Handover between the two clusters of a migration.
 	Command *Command `json:"command,omitempty"`

@@ -140,10 +140,10 @@ func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *
 			Missing: "a custody claim that lists three replicas, which a halted chain cannot commit",
 			Remedy:  "until then only the first two replicas can sign",
 		}
-	case key.IsVetoed() && phase == protocol.HandoverActive:
-		return r.askForConfirmation(key, group,
-			"proof that the key has no other signer: a copy of this cluster or of the migration's source has vetoed it",
-			"sign with that copy until the claim is in force, or stop it for good")
+	case key.IsVetoedTarget(group) && !key.IsForeign(group):
+		return r.newConfirmationFence(group.GetClaim().ClusterID, "",
+			"proof that the key has no other signer: the migration's source, or a copy of this cluster, has vetoed it",
+			"stop every copy of this cluster, and then wait until the migration's claim is in force")
 	case key.IsVetoed():
 		return r.askForConfirmation(key, group,
 			"proof that this replica is no clone: another process in its place, or with its node's key, has vetoed it",

@@ -221,7 +221,7 @@ func (r *Replica) handleNodeControl(node *subscription, verified *VerifiedFrame)
 		(control.Report != nil || control.SignClaim != nil || control.Command != nil) {
 		verified.neededHeight = node.report.Height
 	}
-	errs := []error{r.handleCloneControl(key, control)}
+	errs := []error{r.handleCloneControl(node, control)}
 	if control.Veto != nil {
 		errs = append(errs, r.apply(key, safety.VetoReceived{Veto: *control.Veto}))
 	}

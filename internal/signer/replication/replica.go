@@ -84,6 +84,7 @@ type Replica struct {
 	nextReadDeadline       time.Duration
 	lastReadID, frameCount uint64
 	restoreEvidence        string
+	processVetoes          sentProcessVetoes
 
 	output        Output
 	changedKeys   []*keyState

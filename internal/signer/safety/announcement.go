@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -24,29 +25,40 @@ func (k *KeyState) isProvisional(group *Group) bool {
 		group.IsMember() && k.GetHandoverPhase(group) == protocol.HandoverActive
 }
 
-// ListAnnouncements returns what the key's nodes must repeat. It is empty once the process is vetoed or continuous.
+// ListAnnouncements returns what the key's nodes must repeat. A continuous member announces only the peers that it does
+// not know to be continuous, since those may have no node.
 func (k *KeyState) ListAnnouncements() (announcements []protocol.Announcement) {
 	if k.provenHeight == 0 {
 		return nil
 	}
 	for _, group := range k.listActiveGroups() {
-		if !k.isProvisional(group) && (group.IsMember() || !k.MayUseHaltProof(group)) || k.IsSuspended(group) {
+		if k.IsSuspended(group) {
 			continue
 		}
+		announcesAll := k.isProvisional(group) || !group.IsMember() && k.MayUseHaltProof(group)
 		for index, incarnation := range group.incarnations {
+			if incarnation.Random == 0 || !announcesAll && !group.isUnproven[index] {
+				continue
+			}
 			announcement := protocol.Announcement{
 				Sequence: group.GetSequence(), ClusterTag: protocol.GetTag(k.process.ClusterID), Index: uint32(index),
-				Process: incarnation.Random,
+				Process: incarnation.Random, ReplicaKeyTag: protocol.GetKeyTag(k.getReplicaKey(group, index)),
 			}
 			if index == k.process.Index {
 				announcement.IsReplacement, announcement.RetiredIndexes = k.isReplacementIn(group), k.getRetiredIndexes(group)
 			}
-			if announcement.Process != 0 {
-				announcements = append(announcements, announcement)
-			}
+			announcements = append(announcements, announcement)
 		}
 	}
 	return announcements
+}
+
+// getReplicaKey returns this replica's own key, or the one that a claim lists for a peer, which may be zero.
+func (k *KeyState) getReplicaKey(group *Group, index int) chain.PublicKey {
+	if index == k.process.Index {
+		return k.process.Member.ReplicaKey
+	}
+	return k.getListingClaim(group).GetMember(index).ReplicaKey
 }
 
 // isReplacementIn reports whether the process signs the group's heights in place of a cluster that is said to be dead.
@@ -94,25 +106,61 @@ func (e MemberVetoReceived) apply(k *KeyState) error {
 	if !k.key.PublicKey.Verify(e.SignBytes(k.key), e.Signature) {
 		return fmt.Errorf("veto of process %d at replica %d is not signed by the consensus key", e.Process, e.Index)
 	}
-	index := int(e.Index)
-	if index == k.process.Index {
-		k.obeyVeto()
-		return nil
-	}
-	// The peer may be continuous, or have no node. It needs a new proof before this process signs with it again.
-	group := k.findGroup(e.Sequence)
-	k.replacePeer(group, index, chain.Incarnation{Counter: group.incarnations[index].Counter + 1})
-	k.effects.MustJoin = true
+	k.withdrawAnnouncement(e.Announcement)
 	return nil
 }
 
-// NodeCloneReported is a node's report that another running process has its node key. Their peers keep only one of the
-// two, so no veto can pass between them, and the report takes its place.
+// ProcessVetoed is a veto for all keys: a clone of one key's replica is a clone for every other. Only VerifyProcessVeto
+// makes one.
+type ProcessVetoed struct{ process protocol.Announcement }
+
+// VerifyProcessVeto returns the event that the caller applies to each of the replica's keys.
+func (k *KeyState) VerifyProcessVeto(veto protocol.MemberVeto) (ProcessVetoed, error) {
+	process, replicaKey := veto.GetProcess(), k.getReplicaKey(k.getCurrentGroup(), int(veto.Index))
+	if protocol.GetKeyTag(replicaKey) != veto.ReplicaKeyTag ||
+		!proof.IsSignedByReplica(replicaKey, process.SignBytes(protocol.Key{}), veto.Signature) {
+		return ProcessVetoed{}, fmt.Errorf("veto of process %d is not signed by the key of replica %d",
+			veto.Process, veto.Index)
+	}
+	return ProcessVetoed{process}, nil
+}
+
+func (e ProcessVetoed) apply(k *KeyState) error {
+	k.withdrawAnnouncements(func(own protocol.Announcement) bool { return own.GetProcess() == e.process })
+	return nil
+}
+
+func (k *KeyState) withdrawAnnouncements(matches func(protocol.Announcement) bool) {
+	// Each withdrawal can end others.
+	for {
+		announcements := k.ListAnnouncements()
+		index := slices.IndexFunc(announcements, matches)
+		if index < 0 {
+			return
+		}
+		k.withdrawAnnouncement(announcements[index])
+	}
+}
+
+// withdrawAnnouncement fences this process, or evicts the announced peer. That may be continuous, or have no node, and
+// needs a new proof before this process signs with it again.
+func (k *KeyState) withdrawAnnouncement(announcement protocol.Announcement) {
+	index := int(announcement.Index)
+	if index == k.process.Index {
+		k.obeyVeto()
+		return
+	}
+	group := k.findGroup(announcement.Sequence)
+	k.replacePeer(group, index, chain.Incarnation{Counter: group.incarnations[index].Counter + 1})
+	k.effects.MustJoin = true
+}
+
+// NodeCloneReported is a node's report that another process has its node key, and was running after this replica's
+// announcements began. Their peers keep only one of the two nodes, so no veto can pass between them, and the report
+// takes the place of all.
 type NodeCloneReported struct{}
 
 func (NodeCloneReported) apply(k *KeyState) error {
-	if len(k.ListAnnouncements()) > 0 {
-		k.obeyVeto()
-	}
+	k.withdrawAnnouncements(func(protocol.Announcement) bool { return true })
 	return nil
 }

@@ -14,7 +14,10 @@ import (
 
 // newAnnouncement names process under claim 1.
 func newAnnouncement(cluster chain.Hash, index uint32, process uint64) protocol.Announcement {
-	return protocol.Announcement{Sequence: 1, ClusterTag: protocol.GetTag(cluster), Index: index, Process: process}
+	return protocol.Announcement{
+		Sequence: 1, ClusterTag: protocol.GetTag(cluster), Index: index, Process: process,
+		ReplicaKeyTag: protocol.GetKeyTag(runningMembers[index].ReplicaKey),
+	}
 }
 
 var ownAnnouncement = newAnnouncement(ownCluster, 0, runningMembers[0].Incarnation.Random)
@@ -274,4 +277,56 @@ func TestUnclaimedMemberIsNoSourceOfHandover(t *testing.T) {
 	f.applyEvent(f.newHaltProof())
 	require.True(t, f.describeLatest().Member)
 	require.False(t, f.MustVeto(protocol.Announcement{ClusterTag: protocol.GetTag(otherCluster), RetiredIndexes: 1}))
+}
+
+func TestContinuousMemberAnnouncesPeerUntilThatIsContinuous(t *testing.T) {
+	for _, isContinuous := range []bool{false, true} {
+		f := newClaimedFixture(t, ownCluster, runningMembers)
+		restarted := f.newJoin(1)
+		restarted.Incarnations[1] = chain.Incarnation{Counter: 2, Random: 7}
+		f.applyEvent(restarted)
+		require.Equal(t, []protocol.Announcement{newAnnouncement(ownCluster, 1, 7)}, f.ListAnnouncements())
+		restarted.Continuous = isContinuous
+		require.Equal(t, isContinuous, f.applyEvent(restarted).IsStatusChanged)
+		require.False(t, f.applyEvent(restarted).IsStatusChanged)
+
+		f.applyEvent(safety.NodeCloneReported{})
+		require.Equal(t, isContinuous, f.GetLatestGroup().IsConfirmed(1))
+		require.False(t, f.IsVetoed())
+	}
+}
+
+func TestProcessVetoNeedsNamedReplicaKey(t *testing.T) {
+	newVeto := func(signerName string, announcement protocol.Announcement) protocol.MemberVeto {
+		signature := signAs(signerName, announcement.GetProcess().SignBytes(protocol.Key{}))
+		return protocol.MemberVeto{Announcement: announcement, CoversAllKeys: true, Signature: signature}
+	}
+	f, otherKey := newResumedFixture(t), ownAnnouncement
+	otherKey.ReplicaKeyTag++
+	for _, veto := range []protocol.MemberVeto{
+		newVeto("b", ownAnnouncement), newVeto("validator-1", ownAnnouncement), newVeto("a", otherKey),
+	} {
+		_, err := f.VerifyProcessVeto(veto)
+		require.ErrorContains(t, err, "not signed by the key of replica 0")
+	}
+	for index, signerName := range []string{"b", "a"} {
+		require.False(t, f.IsVetoed())
+		event, err := f.VerifyProcessVeto(newVeto(signerName, f.ListAnnouncements()[1-index]))
+		require.NoError(t, err)
+		f.applyEvent(event)
+		require.Len(t, f.ListAnnouncements(), 1-index)
+	}
+}
+
+func TestOneStatementEndsVetoOfOtherCluster(t *testing.T) {
+	target, _ := newActiveTargetFixture(t)
+	target.applyEvent(newConfirmation(otherCluster, 1))
+	require.True(t, target.describeLatest().Member, "it asks for no statement")
+	source, _ := newResumedSource(t)
+	for _, f := range []*fixture{target, source} {
+		f.applyEvent(f.newMemberVeto("validator-1", f.ListAnnouncements()[0]))
+		require.Equal(t, f == target, f.IsVetoedTarget(f.GetLatestGroup()))
+		f.applyEvent(newConfirmation(otherCluster, 1))
+		require.True(t, f.describeLatest().Listed)
+	}
 }

@@ -37,6 +37,8 @@ type Group struct {
 	incarnations protocol.IncarnationVector
 	// isConfirmed marks the peers that are members and have registered this incarnation.
 	isConfirmed [protocol.MaxReplicas]bool
+	// isUnproven marks the peers that were registered after this process's own proof, until they are continuous.
+	isUnproven [protocol.MaxReplicas]bool
 	// replies has each peer's latest answer to this incarnation, while it is fenced.
 	replies [protocol.MaxReplicas]*protocol.Join
 }

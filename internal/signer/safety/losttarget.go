@@ -34,7 +34,7 @@ func (k *KeyState) GetUnconfirmedTarget(group *Group) (id chain.Hash, name strin
 }
 
 func (k *KeyState) confirmDeadTarget(group *Group) {
-	k.statements.deadTargetSequence = group.GetSequence() + 1
+	k.statements.deadTargetSequence, k.isVetoed = group.GetSequence()+1, false
 	// A later handover needs a new retirement, which ends the statement.
 	k.migration.Retirement = nil
 	// The target may have signed until now.

@@ -101,6 +101,10 @@ func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
 	if order > 0 {
 		k.replacePeer(group, join.Index, sender)
 	}
+	if join.Continuous && group.isUnproven[join.Index] {
+		group.isUnproven[join.Index] = false
+		k.effects.IsStatusChanged = true
+	}
 	// A displaced process keeps its incarnation.
 	if !join.Member {
 		group.isConfirmed[join.Index] = false
@@ -117,7 +121,7 @@ func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
 // replacePeer changes the incarnation at index, and in the same step drops the acknowledgements of the earlier one.
 func (k *KeyState) replacePeer(group *Group, index int, incarnation chain.Incarnation) {
 	group.incarnations[index] = incarnation
-	group.isConfirmed[index] = false
+	group.isConfirmed[index], group.isUnproven[index] = false, true
 	k.saveRegistration(group)
 	k.query.held[index] = protocol.SignPayload{}
 	for _, entry := range k.record.entries {

@@ -95,7 +95,7 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 	if targetID, _ := k.GetUnconfirmedTarget(group); e.Scope.ClusterID == targetID {
 		k.confirmDeadTarget(group)
 	}
-	if k.IsSuspended(group) && e.Scope.ClusterID == group.claim.ClusterID {
+	if (k.IsSuspended(group) || k.IsVetoedTarget(group)) && e.Scope.ClusterID == group.claim.ClusterID {
 		k.confirmDeadSource(group)
 	}
 	formerID, _ := k.GetFormerCluster(group)

@@ -54,6 +54,11 @@ func (k *KeyState) setRenewedHeight(height int64) {
 	k.save()
 }
 
+// IsVetoedTarget reports whether the source of the group's handover may be what has vetoed this process.
+func (k *KeyState) IsVetoedTarget(group *Group) bool {
+	return k.isVetoed && k.GetHandoverPhase(group) == protocol.HandoverActive
+}
+
 // confirmDeadSource requires a new halt proof, because the source may have signed until now.
 func (k *KeyState) confirmDeadSource(group *Group) {
 	k.statements.isSourceDead, k.isVetoed = true, false

@@ -157,8 +157,8 @@ func (g *Group) touchMember(now time.Duration, m *member) *Session {
 // SetOverloadDelay is Session.SetOverloadDelay for all keys.
 func (g *Group) SetOverloadDelay(delay time.Duration) { g.overloadDelay = delay }
 
-// SetNodeClone says whether another running process has proven that it has the node's key.
-func (g *Group) SetNodeClone(hasClone bool) { g.proofs.HasNodeClone = hasClone }
+// SetNodeCloneTime says when another process has last proven that it has the node's key. Zero means that none runs.
+func (g *Group) SetNodeCloneTime(provenAt time.Duration) { g.proofs.NodeCloneTime = provenAt }
 
 // SetView is Session.SetView for all keys.
 func (g *Group) SetView(now time.Duration, view protocol.View) {

@@ -3,6 +3,7 @@ package session_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -220,14 +221,8 @@ func TestClonesOfManyKeysAreVetoedInOnePayload(t *testing.T) {
 	quietTime := network.Now + 2*time.Second
 	network.runUntil(func() bool { return network.Now >= quietTime })
 	original := network.nodes[0]
-	var clones []*signertest.Process
-	for index, process := range original.cluster.Replicas {
-		clones = append(clones, original.cluster.Start(index, process.Machine, process.Disk, ""))
-	}
-	isClone := func(process *signertest.Process) bool { return slices.Contains(clones, process) }
-	network.IsHeld = func(from, to *signertest.Process) bool { return isClone(from) != isClone(to) }
 	original.payloads = nil
-	clone, end := network.addNode(original.cluster, clones...), network.Now+4*time.Second
+	clone, end := network.startClone(original), network.Now+4*time.Second
 	network.runUntil(func() bool {
 		require.Zero(t, clone.countReadyKeys())
 		return network.Now >= end
@@ -255,4 +250,53 @@ func BenchmarkGenesisWithManyKeys(b *testing.B) {
 		b.ReportMetric(float64(len(network.nodes[0].payloads)), "payloads")
 		b.ReportMetric(float64(network.nodes[0].uploadedSize)/1024, "uploaded-KiB")
 	}
+}
+
+func TestOnlyNewProofOfNodeCloneVetoesReplicas(t *testing.T) {
+	t.Parallel()
+	for _, isCloneRunning := range []bool{false, true} {
+		network := newGroupNetwork(t, 1, 3)
+		node, end := network.nodes[0], network.Now+6*time.Second
+		node.SetNodeCloneTime(network.Now - time.Millisecond)
+		network.runUntil(func() bool {
+			if isCloneRunning {
+				node.SetNodeCloneTime(network.Now)
+			}
+			return network.Now >= end
+		})
+		require.Zero(t, node.countReadyKeys())
+		fence := node.cluster.GetStatuses(node.cluster.Keys[0])[0].Fence
+		require.Equal(t, isCloneRunning, strings.Contains(fence.Missing, "vetoed"))
+		if !isCloneRunning {
+			require.Contains(t, fence.Remedy, "node key")
+			node.SetNodeCloneTime(0)
+			network.runUntilReady()
+		}
+	}
+}
+
+// The original's node holds one of the six keys, so no other key gets a veto of its own.
+func TestOneVetoFencesAllKeysOfClone(t *testing.T) {
+	t.Parallel()
+	network := newGroupNetwork(t, 6, 14)
+	network.runUntilReady()
+	original := network.nodes[0]
+	for _, key := range original.ListKeys()[1:] {
+		original.RemoveKey(key)
+	}
+	clone, end := network.startClone(original), network.Now+6*time.Second
+	network.runUntil(func() bool { return network.Now >= end })
+	require.Zero(t, clone.countReadyKeys())
+	require.Equal(t, 1, original.countReadyKeys())
+}
+
+// startClone runs a copy of the cluster of original, with its identities, beside a node of its own.
+func (n *groupNetwork) startClone(original *groupNode) *groupNode {
+	var clones []*signertest.Process
+	for index, process := range original.cluster.Replicas {
+		clones = append(clones, original.cluster.Start(index, process.Machine, process.Disk, ""))
+	}
+	isClone := func(process *signertest.Process) bool { return slices.Contains(clones, process) }
+	n.IsHeld = func(from, to *signertest.Process) bool { return isClone(from) != isClone(to) }
+	return n.addNode(original.cluster, clones...)
 }

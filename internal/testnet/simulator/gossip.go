@@ -224,7 +224,9 @@ func (n *nodeProcess) scheduleRepair() {
 	world := n.world
 	world.scheduleOn(&n.host, world.drawDuration(repairInterval/2, repairInterval*3/2), func() {
 		n.updateReachability()
-		n.session.SetNodeClone(n.keyOwner != nil && n.keyOwner.isUp)
+		if n.session.SetNodeCloneTime(0); n.keyOwner != nil && n.keyOwner.isUp {
+			n.session.SetNodeCloneTime(n.getUptime())
+		}
 		first := world.random.IntN(len(world.nodes))
 		for offset := range min(len(world.nodes), repairPeerCount) {
 			if peer := world.nodes[(first+offset)%len(world.nodes)]; peer != n &&

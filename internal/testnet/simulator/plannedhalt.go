@@ -37,12 +37,13 @@ var plannedHaltFaults = [][]func(*plannedHalt){
 	{(*plannedHalt).startMachineImage},
 	{(*plannedHalt).migrateFromOriginal, (*plannedHalt).restartImage, (*plannedHalt).restartOriginal},
 	{(*plannedHalt).migrateFromImage},
+	{(*plannedHalt).pairCloneWithPeer},
 	{
 		(*plannedHalt).restartImage, (*plannedHalt).failOverReplica, (*plannedHalt).splitSites,
 		(*plannedHalt).restartOriginalReplica, (*plannedHalt).restartOriginal, (*plannedHalt).recoverFalsely,
 		(*plannedHalt).swapReplica, (*plannedHalt).replaceReplicaKey, (*plannedHalt).startMachineImage,
 		(*plannedHalt).migrateFromOriginal, (*plannedHalt).migrateFromImage, (*plannedHalt).cutNodeFromReplica,
-		(*plannedHalt).restoreOriginalReplica,
+		(*plannedHalt).restoreOriginalReplica, (*plannedHalt).pairCloneWithPeer, (*plannedHalt).rerouteNode,
 	},
 }
 
@@ -59,7 +60,7 @@ func (w *world) runPlannedHaltWith(familyIndex int) {
 	plan.sameIdentityPercent, plan.awaitsVetoes = 100, true
 	w.build(plan.addSingleOperators())
 	w.waitUntilContinuous()
-	w.isWithheld = func(*nodeProcess, chain.Message) bool { return true }
+	w.isWithheld = func(_ *nodeProcess, message chain.Message) bool { return message.Height > w.ledger.getHeight() }
 	w.runFor(4 * time.Second)
 
 	halt := &plannedHalt{world: w, original: w.clusters[0]}
@@ -234,6 +235,48 @@ func (h *plannedHalt) splitSites() {
 		endCut()
 	}
 	replicas[0].start()
+}
+
+// pairCloneWithPeer splits the cluster until the halt ends: one replica and a copy of the second against the second and
+// the third. The original's nodes may be down until the copy has its proof, and the copy's nodes then lose it.
+func (h *plannedHalt) pairCloneWithPeer() {
+	if len(h.original.replicas) == 1 || h.imageNodes != nil {
+		return
+	}
+	order, replicas := h.random.Perm(protocol.MaxReplicas), h.original.replicas
+	peer, clone := replicas[order[0]], h.image[order[1]]
+	h.addPartition([]*host{&peer.host, &clone.host}, []*host{&replicas[order[1]].host, &replicas[order[2]].host})
+	clone.peers = slices.Clone(replicas)
+	clone.peers[clone.index], peer.peers[clone.index] = clone, clone
+	h.imageNodes = h.startNodes([]*replicaProcess{peer, clone})
+	h.restartReplicas(clone)
+	if h.drawPercent(50) {
+		h.rerouteNode()
+		return
+	}
+	stopped := slices.DeleteFunc(slices.Clone(h.original.validators[0].nodes), func(node *nodeProcess) bool {
+		return node.isClone
+	})
+	for _, node := range stopped {
+		node.stop(stopKill)
+	}
+	h.runFor(h.drawDuration(4*time.Second, 10*time.Second))
+	h.nodeCutEnds = append(h.nodeCutEnds, h.addPartition(listHosts(h.imageNodes), []*host{&clone.host}))
+	for _, node := range stopped {
+		node.start()
+	}
+}
+
+// rerouteNode has the address of a replica lead one of the original's nodes to its running copy.
+func (h *plannedHalt) rerouteNode() {
+	node := h.original.validators[0].nodes[0]
+	for index, clone := range h.image {
+		if original := h.original.replicas[index]; clone.isUp && slices.Contains(node.routes, original) {
+			node.reroute(original, clone)
+			h.nodeCutEnds = append(h.nodeCutEnds, func() { node.reroute(clone, original) })
+			return
+		}
+	}
 }
 
 func (h *plannedHalt) cutNodeFromReplica() {

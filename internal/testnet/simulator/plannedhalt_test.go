@@ -7,7 +7,7 @@ import (
 
 // Without announcements, stored vetoes and logged registrations, each of these seeds leaves a key with two signers.
 func TestPlannedHaltLeavesOneSigner(t *testing.T) {
-	for familyIndex, seed := range []uint64{4, 13, 6, 3, 3, 0, 5, 3, 1} {
+	for familyIndex, seed := range []uint64{3, 13, 1, 3, 3, 0, 9, 0, 3, 3} {
 		t.Run(fmt.Sprint("family=", familyIndex), func(t *testing.T) {
 			t.Parallel()
 			result := runWorld(seed, Options{}, func(world *world) {

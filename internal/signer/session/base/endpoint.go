@@ -20,6 +20,9 @@ type Endpoint struct {
 	// RoundTrip is zero until it has been measured.
 	RoundTrip time.Duration
 
+	// AnnouncingSince is nil while the replica has no announcement.
+	AnnouncingSince *time.Duration
+
 	// Report is the last one sent, when the key's latest claim had ReportedSequence.
 	Report                protocol.Report
 	ReportedSequence      uint64

@@ -1,6 +1,8 @@
 package base
 
 import (
+	"time"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -11,9 +13,9 @@ type Shared struct {
 	KeyCount int
 	// NodeRandom is the same for all keys, unlike Config.Random.
 	NodeRandom uint64
-	// HasNodeClone is that of protocol.NodeControl.
-	HasNodeClone bool
-	heights      []*heightProof
+	// NodeCloneTime is when another process has last proven that it has the node's key, or zero if none runs any more.
+	NodeCloneTime time.Duration
+	heights       []*heightProof
 	// aheadHeights has, by endpoint ID, the last height that was uploaded unasked.
 	aheadHeights map[int]int64
 	// encoded has the last encoded certificate of each kind, and valid the last that was read back and verified.
@@ -30,8 +32,8 @@ func (c *Context) CountNodeKeys() int { return c.shared.KeyCount }
 // GetNodeRandom returns Shared.NodeRandom.
 func (c *Context) GetNodeRandom() uint64 { return c.shared.NodeRandom }
 
-// HasNodeClone returns Shared.HasNodeClone.
-func (c *Context) HasNodeClone() bool { return c.shared.HasNodeClone }
+// GetNodeCloneTime returns Shared.NodeCloneTime.
+func (c *Context) GetNodeCloneTime() time.Duration { return c.shared.NodeCloneTime }
 
 type validCertificate struct {
 	protocol.Certificate

@@ -27,16 +27,20 @@ type announcer struct {
 }
 
 func (a *announcer) repeatAnnouncements() {
-	announcements := a.listAnnouncements()
+	announcements := a.collectAnnouncements()
 	if len(announcements) == 0 {
 		a.nextAnnouncement = 0
 		return
 	}
-	// All keys of a node announce at the same instants, so that they share one payload. An overload lengthens rounds too.
-	interval := announcementInterval + a.OverloadDelay.Truncate(announcementInterval)
+	// All keys of a node announce at the same instants, so that they share one payload. An overload slows only those that
+	// cannot sign yet, since the other validators may pass rounds at full speed.
+	interval := announcementInterval
+	if !slices.ContainsFunc(a.Endpoints, isMember) {
+		interval += a.OverloadDelay.Truncate(announcementInterval)
+	}
 	isDue := a.nextAnnouncement != 0 && a.Now >= a.nextAnnouncement
-	if isDue || a.nextAnnouncement == 0 {
-		a.nextAnnouncement = a.Now.Truncate(interval) + interval
+	if next := a.Now.Truncate(interval) + interval; isDue || a.nextAnnouncement == 0 || next < a.nextAnnouncement {
+		a.nextAnnouncement = next
 	}
 	if a.AwaitDeadline(a.nextAnnouncement); !isDue {
 		return
@@ -52,7 +56,8 @@ func (a *announcer) repeatAnnouncements() {
 	})
 	a.showAnnouncements(announcements)
 	for _, endpoint := range a.Endpoints {
-		if a.HasNodeClone() && a.isAnnouncing(endpoint) {
+		// An earlier clone may have stopped before the replica's start, or the operator's statement.
+		if since := endpoint.AnnouncingSince; since != nil && a.GetNodeCloneTime() > *since {
 			a.SendControl(endpoint, protocol.NodeControl{HasNodeClone: true})
 		}
 	}
@@ -60,15 +65,22 @@ func (a *announcer) repeatAnnouncements() {
 
 // isAnnouncing is false for a fenced replica on a live chain, which gets no halt proof.
 func (a *announcer) isAnnouncing(endpoint *base.Endpoint) bool {
-	isMember := func(group protocol.GroupStatus) bool { return group.Member }
-	return endpoint.Status != nil && len(endpoint.Status.Announcements) > 0 &&
-		(slices.ContainsFunc(endpoint.Status.Groups, isMember) || !a.IsLive())
+	return endpoint.Status != nil && len(endpoint.Status.Announcements) > 0 && (isMember(endpoint) || !a.IsLive())
 }
 
-func (a *announcer) listAnnouncements() (announcements []protocol.Announcement) {
+func isMember(endpoint *base.Endpoint) bool {
+	return endpoint.Status != nil &&
+		slices.ContainsFunc(endpoint.Status.Groups, func(group protocol.GroupStatus) bool { return group.Member })
+}
+
+func (a *announcer) collectAnnouncements() (announcements []protocol.Announcement) {
 	for _, endpoint := range a.Endpoints {
 		if !a.isAnnouncing(endpoint) {
+			endpoint.AnnouncingSince = nil
 			continue
+		}
+		if endpoint.AnnouncingSince == nil {
+			endpoint.AnnouncingSince = new(a.Now)
 		}
 		for _, announcement := range endpoint.Status.Announcements {
 			if !slices.Contains(announcements, announcement) {
@@ -86,7 +98,7 @@ func (a *announcer) showAnnouncements(announcements []protocol.Announcement) {
 			continue
 		}
 		shown := slices.DeleteFunc(slices.Clone(announcements), func(announcement protocol.Announcement) bool {
-			return !a.mayRefute(&endpoint.Status.Replica, announcement)
+			return !a.mayRefute(endpoint.Status, announcement)
 		})
 		for chunk := range slices.Chunk(shown, protocol.MaxAnnouncements) {
 			a.SendControl(endpoint, protocol.NodeControl{Announcements: chunk})
@@ -94,29 +106,23 @@ func (a *announcer) showAnnouncements(announcements []protocol.Announcement) {
 	}
 }
 
-// mayRefute leaves an announcement of the replica's own cluster to a connected key holder at its index. It omits one
-// that names the connected replica, so the standby of a cluster without a clone sends nothing.
-func (a *announcer) mayRefute(replica *protocol.ReplicaIdentity, announcement protocol.Announcement) bool {
-	if announcement.ClusterTag != protocol.GetTag(replica.ClusterID) {
+// mayRefute reports whether the key holder with status, or a peer that it signs with, can conflict with announcement.
+// So the standby of a cluster without a clone shows nothing.
+func (a *announcer) mayRefute(status *protocol.KeyStatus, announcement protocol.Announcement) bool {
+	index := int(announcement.Index)
+	switch {
+	case announcement.ClusterTag != protocol.GetTag(status.Replica.ClusterID):
 		return true
+	case index == status.Replica.Index:
+		return status.Replica.Member.Incarnation.Random != announcement.Process
+	case index >= protocol.MaxReplicas:
+		return false
 	}
-	isAnnounced := func(other *protocol.ReplicaIdentity) bool {
-		return other.Member.Incarnation.Random == announcement.Process
+	peer := status.GetGroup(announcement.Sequence).Incarnations[index].Random
+	answersItself := func(other *base.Endpoint) bool {
+		return other.Status != nil && other.Status.HoldsKey && other.Status.Replica.Member.Incarnation.Random == peer
 	}
-	if replica.Index == int(announcement.Index) {
-		return !isAnnounced(replica)
-	}
-	hasIndex := false
-	for _, other := range a.Endpoints {
-		if status := other.Status; status != nil && status.Replica.ClusterID == replica.ClusterID &&
-			status.Replica.Index == int(announcement.Index) {
-			if !status.HoldsKey && !isAnnounced(&status.Replica) {
-				return true
-			}
-			hasIndex = true
-		}
-	}
-	return !hasIndex
+	return peer != 0 && peer != announcement.Process && !slices.ContainsFunc(a.Endpoints, answersItself)
 }
 
 func (a *announcer) handleAnnouncements(wire *recoverypb.Announcements) {
@@ -129,18 +135,22 @@ func (a *announcer) handleAnnouncements(wire *recoverypb.Announcements) {
 
 // sendVeto relays the veto of one of the node's replicas.
 func (a *announcer) sendVeto(veto protocol.MemberVeto) {
-	wire := &recoverypb.MemberVeto{Announcement: encodeAnnouncement(veto.Announcement), Signature: veto.Signature[:]}
+	wire := &recoverypb.MemberVeto{
+		Announcement: encodeAnnouncement(veto.Announcement), Signature: veto.Signature[:], CoversAllKeys: veto.CoversAllKeys,
+	}
 	queuePayload(a.Context, a.Address, NewPayload(a.GetHeight(), wire))
 	a.deliverVeto(wire)
 }
 
 func (a *announcer) deliverVeto(wire *recoverypb.MemberVeto) {
-	veto := protocol.MemberVeto{Announcement: decodeAnnouncement(wire.Announcement)}
+	veto := protocol.MemberVeto{Announcement: decodeAnnouncement(wire.Announcement), CoversAllKeys: wire.CoversAllKeys}
 	if chain.CopyExact("veto signature", veto.Signature[:], wire.Signature) != nil {
 		return
 	}
 	for _, endpoint := range a.Endpoints {
-		if endpoint.Status != nil && slices.Contains(endpoint.Status.Announcements, veto.Announcement) {
+		// A veto for all keys still concerns the others once this key has its own.
+		if status := endpoint.Status; status != nil && (slices.Contains(status.Announcements, veto.Announcement) ||
+			veto.CoversAllKeys && protocol.GetTag(status.Replica.ClusterID) == veto.ClusterTag) {
 			a.SendControl(endpoint, protocol.NodeControl{MemberVetoes: []protocol.MemberVeto{veto}})
 		}
 	}
@@ -150,6 +160,7 @@ func encodeAnnouncement(announcement protocol.Announcement) *recoverypb.Announce
 	return &recoverypb.Announcement{
 		Sequence: announcement.Sequence, ClusterTag: announcement.ClusterTag, Index: announcement.Index,
 		Process: announcement.Process, IsReplacement: announcement.IsReplacement, RetiredIndexes: announcement.RetiredIndexes,
+		ReplicaKeyTag: announcement.ReplicaKeyTag,
 	}
 }
 
@@ -157,5 +168,6 @@ func decodeAnnouncement(wire *recoverypb.Announcement) protocol.Announcement {
 	return protocol.Announcement{
 		Sequence: wire.GetSequence(), ClusterTag: wire.GetClusterTag(), Index: wire.GetIndex(), Process: wire.GetProcess(),
 		IsReplacement: wire.GetIsReplacement(), RetiredIndexes: wire.GetRetiredIndexes(),
+		ReplicaKeyTag: wire.GetReplicaKeyTag(),
 	}
 }

@@ -99,6 +99,9 @@ func (c *Coordinator) ObservePassedView(view protocol.View) {
 
 // GetProgress returns that of the proof which the replica at endpoint needs.
 func (c *Coordinator) GetProgress(endpoint *base.Endpoint) Progress {
+	if c.context.GetNodeCloneTime() != 0 {
+		return Progress{Description: "another node has the node key of this one: stop it, and the proof follows within 30 s"}
+	}
 	if c.roles == nil {
 		return Progress{}
 	}

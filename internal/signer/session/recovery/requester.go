@@ -82,7 +82,8 @@ func findMissingProofs(
 				return !group.Member && group.Listed && cluster.HasMajority(base.IsListedIn(sequence)) &&
 					(!hasSigners || isPeerProofOverdue(endpoint))
 			}
-			if needsHaltProof(current) || needsHaltProof(next) {
+			// The node's clone could not veto the proof.
+			if (needsHaltProof(current) || needsHaltProof(next)) && c.GetNodeCloneTime() == 0 {
 				missing.fenced = append(missing.fenced, endpoint)
 			}
 			if status.FencedRounds.LockUnknown && status.FencedRounds.Height == height {

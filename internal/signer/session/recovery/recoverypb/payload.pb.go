@@ -170,6 +170,7 @@ type Announcement struct {
 	Process        uint64                 `protobuf:"fixed64,4,opt,name=process,proto3" json:"process,omitempty"`
 	IsReplacement  bool                   `protobuf:"varint,5,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
 	RetiredIndexes uint32                 `protobuf:"varint,6,opt,name=retired_indexes,json=retiredIndexes,proto3" json:"retired_indexes,omitempty"`
+	ReplicaKeyTag  uint64                 `protobuf:"fixed64,7,opt,name=replica_key_tag,json=replicaKeyTag,proto3" json:"replica_key_tag,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -246,6 +247,13 @@ func (x *Announcement) GetRetiredIndexes() uint32 {
 	return 0
 }
 
+func (x *Announcement) GetReplicaKeyTag() uint64 {
+	if x != nil {
+		return x.ReplicaKeyTag
+	}
+	return 0
+}
+
 type Announcements struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Announcement        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -294,6 +302,7 @@ type MemberVeto struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Announcement  *Announcement          `protobuf:"bytes,1,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	CoversAllKeys bool                   `protobuf:"varint,3,opt,name=covers_all_keys,json=coversAllKeys,proto3" json:"covers_all_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +349,13 @@ func (x *MemberVeto) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *MemberVeto) GetCoversAllKeys() bool {
+	if x != nil {
+		return x.CoversAllKeys
+	}
+	return false
 }
 
 // The message of one key of the sending node.
@@ -625,7 +641,7 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
-	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\xcb\x01\n" +
+	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\xf3\x01\n" +
 	"\fAnnouncement\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vcluster_tag\x18\x02 \x01(\x06R\n" +
@@ -633,13 +649,15 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\aprocess\x18\x04 \x01(\x06R\aprocess\x12%\n" +
 	"\x0eis_replacement\x18\x05 \x01(\bR\risReplacement\x12'\n" +
-	"\x0fretired_indexes\x18\x06 \x01(\rR\x0eretiredIndexes\"J\n" +
+	"\x0fretired_indexes\x18\x06 \x01(\rR\x0eretiredIndexes\x12&\n" +
+	"\x0freplica_key_tag\x18\a \x01(\x06R\rreplicaKeyTag\"J\n" +
 	"\rAnnouncements\x129\n" +
-	"\aentries\x18\x01 \x03(\v2\x1f.haltsafe.recovery.AnnouncementR\aentries\"o\n" +
+	"\aentries\x18\x01 \x03(\v2\x1f.haltsafe.recovery.AnnouncementR\aentries\"\x97\x01\n" +
 	"\n" +
 	"MemberVeto\x12C\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x1f.haltsafe.recovery.AnnouncementR\fannouncement\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaf\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12&\n" +
+	"\x0fcovers_all_keys\x18\x03 \x01(\bR\rcoversAllKeys\"\xaf\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\fR\x06author\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12,\n" +
