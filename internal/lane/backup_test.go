@@ -137,6 +137,25 @@ func TestIsolatedSiteConfirmsNoBackupAfterARestartOfAllItsNodes(t *testing.T) {
 	require.False(t, origin.hasOtherSite)
 }
 
+func TestRestartedSentryIsNoHolder(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4), hasBackups: true})
+	sentry := c.nodes[2]
+	guarded := c.addGuardedNode(sentry)
+	sentry.Restart()
+	for _, node := range []*testNode{c.nodes[1], c.nodes[3], guarded} {
+		c.Connect(sentry.Node, node.Node, c.getRoundTrip(sentry.Node, node.Node))
+	}
+	guarded.addRecords(1, 100)
+	for range 20 { // Blocks arrive faster than the new connections prove their length.
+		c.commit.Height++
+		for _, node := range c.nodes {
+			node.Call(func() { node.HandleCommit(c.commit) })
+		}
+		c.Run(100 * time.Millisecond)
+	}
+	require.Equal(t, 1, guarded.waitForBackup(3*time.Second, 1).Index%2)
+}
+
 func TestSingleValidatorUsesAFollowerThatAnswers(t *testing.T) {
 	c := startChain(t, chainOptions{powers: []int64{10, 0}, hasBackups: true})
 	validator, follower := c.nodes[0], c.nodes[1]

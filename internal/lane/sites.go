@@ -51,11 +51,12 @@ type sitePeer struct {
 // none, on an empty disk or behind its sentries, asks the peers in its site. It implements mesh.Protocol.
 type siteTracker struct {
 	mesh *mesh.Mesh
-	// missingCommitCount is positive while another site is remembered. saveOtherSite gets each change of that.
-	missingCommitCount int
-	saveOtherSite      func(isKnown bool)
-	onRemovedPeer      func(*mesh.Peer)
-	height             int64
+	// missingCommitCount is positive while the node remembers another site, and reportedCommitCount while it remembers
+	// that its peers had one. saveOtherSite gets each change of whether either is.
+	missingCommitCount, reportedCommitCount int
+	saveOtherSite                           func(isKnown bool)
+	onRemovedPeer                           func(*mesh.Peer)
+	height                                  int64
 	// isPaused is set while the node is behind, and follows no lane.
 	isPaused bool
 	// peers is indexed by mesh.Peer.Index.
@@ -84,19 +85,40 @@ func (s *siteTracker) hasRemoteReplica() bool {
 	return slices.ContainsFunc(s.mesh.GetPeers(), s.isRemoteReplica)
 }
 
-func (s *siteTracker) setMissingCommitCount(count int) {
-	if (count > 0) != (s.missingCommitCount > 0) {
-		s.saveOtherSite(count > 0)
-	}
-	s.missingCommitCount = count
+// hasUnprovenSite reports whether a new connection may turn out to be a remote replica.
+func (s *siteTracker) hasUnprovenSite() bool {
+	return slices.ContainsFunc(s.mesh.GetPeers(), func(peer *mesh.Peer) bool {
+		return peer.Power > 0 && peer.IsInOtherSite() && !peer.IsProvenRemote()
+	})
 }
 
-// recordCommit does not count its first call, which has the height of the start.
-func (s *siteTracker) recordCommit(height int64) {
-	if s.height >= 0 && !s.hasRemoteReplica() {
-		s.setMissingCommitCount(max(s.missingCommitCount-1, 0))
+// expectsOtherSite counts an unproven round trip, but only at the node's own start.
+func (s *siteTracker) expectsOtherSite() bool {
+	return s.missingCommitCount > 0 || s.mesh.Now() < settlingTime && s.hasUnprovenSite()
+}
+
+func (s *siteTracker) setCommitCounts(missingCount, reportedCount int) {
+	if isKnown := missingCount+reportedCount > 0; isKnown != (s.missingCommitCount+s.reportedCommitCount > 0) {
+		s.saveOtherSite(isKnown)
 	}
+	s.missingCommitCount, s.reportedCommitCount = missingCount, reportedCount
+}
+
+// recordCommit counts only a new block: not that of the start, and none on which the node catches up.
+func (s *siteTracker) recordCommit(height int64) {
+	isFirst := s.height < 0
 	s.height = height
+	if isFirst || s.hasRemoteReplica() {
+		return
+	}
+	missingCount, reportedCount := s.missingCommitCount, s.reportedCommitCount
+	if missingCount+reportedCount > 0 && !s.hasUnprovenSite() && height >= s.estimatePeerHeight() {
+		missingCount, reportedCount = max(missingCount-1, 0), max(reportedCount-1, 0)
+	}
+	if s.isReportedByPeers(siteConnected) {
+		reportedCount = forgetCommitCount
+	}
+	s.setCommitCounts(missingCount, reportedCount)
 }
 
 // estimatePeerHeight returns the highest height that over half of the power of the node and its peers has reported.
@@ -117,20 +139,18 @@ func (s *siteTracker) estimatePeerHeight() int64 {
 	return 0
 }
 
-// hasOtherSite believes over a third of the peers in this site. Peers without power count only if no peer has any.
-// An unproven round trip counts only at the node's own start.
 func (s *siteTracker) hasOtherSite() bool {
-	if s.missingCommitCount > 0 {
-		return true
-	}
+	return s.reportedCommitCount > 0 || s.expectsOtherSite() || s.hasRemoteReplica() || s.isReportedByPeers(siteIsolated)
+}
+
+// isReportedByPeers reports whether over a third of the peers in this site have at least minState. Peers without power
+// count only if no peer has any.
+func (s *siteTracker) isReportedByPeers(minState siteState) bool {
 	var weight, totalWeight float64
 	for _, peer := range s.mesh.GetPeers() {
-		switch known := s.peers[peer.Index]; {
-		case s.isRemoteReplica(peer) || s.mesh.Now() < settlingTime && peer.Power > 0 && peer.IsInOtherSite():
-			return true
-		case !peer.IsProvenRemote() && known.state != siteDistant && !known.isPaused:
+		if known := s.peers[peer.Index]; !peer.IsProvenRemote() && known.state != siteDistant && !known.isPaused {
 			peerWeight := max(float64(peer.Power), 1e-3)
-			if totalWeight += peerWeight; known.state != siteAlone {
+			if totalWeight += peerWeight; known.state >= minState {
 				weight += peerWeight
 			}
 		}
@@ -219,7 +239,7 @@ func (s *siteTracker) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
 		state = siteDistant
 	} else if s.hasRemoteReplica() {
 		state = siteConnected
-	} else if s.missingCommitCount > 0 {
+	} else if s.expectsOtherSite() {
 		state = siteIsolated
 	}
 	if s.isPaused {
@@ -237,7 +257,7 @@ func (s *siteTracker) HandleStatus(from *mesh.Peer, section []byte) error {
 	sender.state, sender.heardAt = siteState(section[0]), s.mesh.Now()
 	sender.height, sender.isPaused = int64(binary.BigEndian.Uint64(section[1:])), section[9] == 1
 	if s.isRemoteValidator(from) && sender.heardAt-sender.addedAt >= settlingTime {
-		s.setMissingCommitCount(forgetCommitCount)
+		s.setCommitCounts(forgetCommitCount, 0)
 	}
 	if from.IsInOtherSite() || !s.hasOtherSite() {
 		s.heardAt = s.mesh.Now()

@@ -224,6 +224,12 @@ func openNodeOnHost(t testing.TB, options Options, host *p2p.Host) *testNode {
 	})
 	require.NoError(t, err)
 	node.SkipTo(newState(node.getBlocks().GetHeight()))
+	// A test's application has no check state at a start, unless it says so.
+	if application, _ := options.Application.(*accountApplication); application == nil || len(application.checked) == 0 {
+		if streams, isPlain := node.policy.(*streamPool); isPlain {
+			streams.checkOrder, streams.hasStaleChecks = nil, false
+		}
+	}
 	return node
 }
 

@@ -74,6 +74,9 @@ type streamPool struct {
 	hasHeldPeerItem             bool
 	// refusedCreditBytes is what the node may still resend of the backups that its own application refuses.
 	refusedCreditBytes int
+	// hasStaleChecks is set until the first block. The application may have outlived the node, with the check state of
+	// its former pool.
+	hasStaleChecks bool
 	// evictionHeights has the streams whose later entries the pool discards.
 	evictionHeights map[uint64]int64
 	// emptyBlockCount is the number of consecutive blocks that took no item.
@@ -88,7 +91,7 @@ func newStreamPool(items *ledger) *streamPool {
 	return &streamPool{
 		ledger: items, receiver: stream.NewReceiver[receivedEntry](receiverLimits),
 		propagationTimeout: defaultPropagationTimeout, requestBytes: math.MaxInt, evictionHeights: map[uint64]int64{},
-		streamLabels: streamLabels{overflowHeights: map[uint64]int64{}},
+		hasStaleChecks: true, streamLabels: streamLabels{overflowHeights: map[uint64]int64{}},
 	}
 }
 
@@ -206,6 +209,12 @@ func (s *streamPool) applyBlock(state *chain.State, block Block, isCurrent bool)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.startBlock(state, isCurrent)
+	if s.hasStaleChecks {
+		for _, pending := range s.items {
+			pending.refusalCount = min(pending.refusalCount, 1)
+		}
+		s.hasStaleChecks = false
+	}
 	s.emptyBlockCount++
 	var committed []*item
 	for _, hash := range block.Hashes {
@@ -248,6 +257,9 @@ func (s *streamPool) skipBlocks(state *chain.State) {
 	s.skippedHeight = state.Height
 	s.startBlock(state, false)
 	s.advanceState(state, false)
+	if s.hasStaleChecks {
+		s.endProposal()
+	}
 }
 
 func (s *streamPool) advanceState(state *chain.State, isCurrent bool) {

@@ -172,7 +172,7 @@ func (s *streamPool) findHeldLocalItem() *item {
 	return nil
 }
 
-// endProposal follows a successful CheckTx of a transaction that is not in the pool.
+// endProposal follows a successful CheckTx of a transaction that may not be in the pool.
 func (s *streamPool) endProposal() {
 	if count := len(s.checkOrder); count == 0 || s.checkOrder[count-1].hash != (chain.Hash{}) {
 		s.checkOrder = append(s.checkOrder, &item{})

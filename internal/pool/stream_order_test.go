@@ -255,6 +255,17 @@ func TestCheckWithoutSubmissionMakesNoProposalInvalid(t *testing.T) {
 	node.requireReap()
 }
 
+func TestCheckStateFromBeforeARestartMakesNoProposalInvalid(t *testing.T) {
+	node := openNode(t, newOptions(newAccountApplication()))
+	node.deliverTexts(1, "a 0")
+	node.requireReap("a 0")
+	node = node.restartAfterPowerLoss()
+	node.deliverTexts(1, "a 1")
+	require.Empty(t, node.proposeBlock(500, node))
+	node.deliverTexts(1, "a 0", "a 1")
+	node.requireReap("a 0", "a 1")
+}
+
 func TestClientGetsTheFirstRefusal(t *testing.T) {
 	hosts, application := p2ptest.NewHosts(t, 2), newAccountApplication()
 	node := openNodeOnHost(t, newOptions(application), hosts[0])

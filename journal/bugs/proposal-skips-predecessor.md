@@ -17,3 +17,9 @@ The same rule closes three cases that nobody had shown: an arrival during the re
 **Cost:** What a proposer checks after a `check_tx` request waits one more block.
 
 **Tests:** those in `pool/stream_order_test.go`. In `TestRandomSchedulesProposeNoSequenceWithoutItsPredecessor`, entries arrive during the checks.
+
+## A check state that outlives the node
+
+A run with random faults then showed 560 accepted sequences failing in one block. Its proposer had been killed and restarted in a halt, while its application kept running.
+That still had the check state of the lost pool, so it refused the predecessors as used, and accepted their successors. ABCI has no call that resets the check state but `Commit`.
+A node therefore proposes no transaction until it has applied a block, which can cost one empty block for each start. Test: `TestCheckStateFromBeforeARestartMakesNoProposalInvalid`.
