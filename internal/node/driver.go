@@ -23,6 +23,8 @@ type heightState struct {
 	// decision is set once the commit is seen and confirmed; applying, once its block has gone to the executor.
 	decision *chain.VoteGroup
 	applying bool
+	// builtAt is the boot time at which the last build of this height has ended.
+	builtAt time.Duration
 }
 
 func (h *heightState) getNumber() int64 { return h.State.Height + 1 }

@@ -70,13 +70,22 @@ func (n *node) buildBlock(request consensus.BuildBlock) {
 		n.runAtHeight(height, func() {
 			n.addCandidate(built)
 			event := consensus.BlockBuilt{
-				Height: height, Round: request.Round, Block: built.id, Duration: platform.ReadBootClock() - startTime,
+				Height: height, Round: request.Round, Block: built.id,
+				Duration: n.height.finishBuild(startTime, platform.ReadBootClock()),
 			}
 			n.enqueueEvent(event)
 			n.announceSlowBuild(event)
 		})
 		return n.storeCandidate(height, built)
 	})
+}
+
+// finishBuild returns the duration of a build without its wait for earlier ones. Each turn of a hung application leaves
+// a build waiting, and all of them would otherwise count as slow once it continues.
+func (h *heightState) finishBuild(startTime, now time.Duration) time.Duration {
+	duration := now - max(startTime, h.builtAt)
+	h.builtAt = now
+	return duration
 }
 
 // buildCandidate runs outside the mutex.

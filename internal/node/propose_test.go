@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -11,4 +12,11 @@ func TestHalveTransactionsAfterEachTimedOutRound(t *testing.T) {
 		require.Len(t, truncateAfterTimeouts(make([][]byte, 100), timedOutRoundCount), expected)
 		require.Empty(t, truncateAfterTimeouts(nil, timedOutRoundCount))
 	}
+}
+
+func TestBuildsThatWaitedForAHungOneAreNotSlow(t *testing.T) {
+	var height heightState
+	require.Equal(t, 600*time.Second, height.finishBuild(0, 600*time.Second))
+	require.Equal(t, time.Second, height.finishBuild(20*time.Second, 601*time.Second))
+	require.Equal(t, 3*time.Second, height.finishBuild(700*time.Second, 703*time.Second))
 }
