@@ -7,13 +7,6 @@ import base64
 from harness.external import *
 
 
-class ReplacingApplication(Application):
-    public_key = None
-
-    def answer_request(self, kind, request):
-        return {2: {1: {1: self.public_key}, 2: 11}, 3: b"hash"} if kind == INIT_CHAIN else super().answer_request(kind, request)
-
-
 def check_sync():
     network = create_network({"validator": 10})
     validator, old_cluster = network.nodes["validator"], network.clusters[0]
