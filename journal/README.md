@@ -47,6 +47,8 @@ All entries, by component:
 | Decision | Status |
 |---|---|
 | [Custody claims and migration](decisions/custody-claims.md) | current |
+| [Announcements: a veto that repeats until the next claim](decisions/announcements.md) | current |
+| [Round windows: a proof against clones, checked and not built](decisions/round-windows.md) | current |
 | [The halt proof](decisions/halt-proof.md) | partly superseded by [recovery-thresholds](decisions/recovery-thresholds.md) |
 | [Proving a height to a replica](decisions/height-proofs.md) | current |
 | [Migrating 600 keys on a live chain](decisions/large-migration.md) | current |
@@ -75,12 +77,14 @@ All entries, by component:
 | [A key without any record cannot know of a reset](limits/reset-without-record.md) | current |
 | [More than two thirds must return after restores](limits/resumption-threshold.md) | current |
 | [A rollback that leaves no trace can sign twice](limits/silent-rollback.md) | current |
+| [Clusters without a common operator name can be rolled back together](limits/unnamed-operator.md) | current |
 
 | Bug | Status |
 |---|---|
 | [An expired trust root rejected a bare quorum](bugs/011-bare-quorum-and-expired-root.md) | **partly open** |
 | [A key misses blocks while two replicas run](bugs/024-silent-replica.md) | **open** |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
+| [A home from before its chain let a key sign a reused chain ID](bugs/home-that-names-no-chain.md) | **partly open** |
 | [A key without a history restarted its chain at height 1](bugs/001-restart-at-genesis.md) | fixed |
 | [One replica signed alone beside the other two](bugs/002-majorities-around-growth.md) | fixed |
 | [Operator statements had no scope and no end](bugs/003-statement-scope.md) | fixed |
@@ -127,6 +131,10 @@ All entries, by component:
 | [A fenced key blocked its node at the first height](bugs/unknown-genesis-powers.md) | fixed |
 | [The last trust root before a halt stayed out of the registry](bugs/unreported-trust-root.md) | fixed |
 | [The upgrade relaunched a live key](bugs/upgrade-with-several-genesis-hashes.md) | fixed |
+| [Eight ways in which a clone stayed unfenced beside its original](bugs/clone-outlasts-veto.md) | fixed |
+| [A genesis that was corrected after rounds of nil votes never launched](bugs/correction-after-nil-rounds.md) | fixed |
+| [Four gaps in the first version of announcements](bugs/gaps-in-announcements.md) | fixed |
+| [A replica that missed a key's removal kept its former kind](bugs/replica-keeps-former-kind-of-key.md) | fixed |
 | [A recovery trusted a backup from before a reset was postponed](bugs/backup-misses-postponed-reset.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
 | [A stated former height was lost, ignored or trusted for too long](bugs/former-height.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
 | [A recovery applied one former height to two chains](bugs/former-height-across-chains.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
@@ -152,12 +160,17 @@ All entries, by component:
 | [Rehearsing the operator's manual on real processes](decisions/operator-rehearsal.md) | current |
 | [Changing a running cluster](decisions/signer-administration.md) | current |
 | [Commands that cannot strand a key](decisions/signer-administration-safety.md) | current |
+| [A crash leaves a named gap in the audit record](decisions/audit-after-crash.md) | current |
+| [What `check-stop` needs for a Yes](decisions/stop-check-from-timing.md) | current |
 | [A history that explains a missed block](decisions/signer-history.md) | partly superseded by [signer-journal-copies](decisions/signer-journal-copies.md) |
 | [The signer journal survives the loss of a replica](decisions/signer-journal-copies.md) | current |
 | [Status claims only what it has fresh evidence for](decisions/status-from-fresh-evidence.md) | current |
 
 | Bug | Status |
 |---|---|
+| [Restored replicas report `NOT SIGNING` until their first key is staked](bugs/restored-cluster-before-first-stake.md) | **open** |
+| [A revoked administrator stopped all keys through a replica that had missed the revocation](bugs/revoked-administrator-at-returning-replica.md) | **partly open** |
+| [A CometBFT chain with blocks of over 10 s looked halted between them](bugs/slow-stock-chain-looks-halted.md) | **partly open** |
 | [`key remove` deleted the last copy of a key](bugs/048-last-copy-removed.md) | fixed |
 | [A useless backup replaced a good one](bugs/049-backup-replaced.md) | fixed |
 | [A revoked node kept voting](bugs/050-revoked-node-votes.md) | fixed |
@@ -200,6 +213,17 @@ All entries, by component:
 | [A late reply made the signer status critical](bugs/status-compares-late-reply.md) | fixed |
 | [The signer status was ready in a halt after all nodes of a key had restarted](bugs/status-ready-after-nodes-restart.md) | fixed |
 | [A new node credential belonged to root](bugs/sudo-node-credential.md) | fixed |
+| [An audit export omitted or cut entries](bugs/audit-export-omits-entries.md) | fixed |
+| [A change took effect through a later command, and the audit record lacked its own](bugs/audit-lacks-deferred-command.md) | fixed |
+| [`check-stop` said Yes beside a slow disk or a slow standby](bugs/check-stop-beside-slow-process.md) | fixed |
+| [Commands acted on an admin home's old registry](bugs/commands-read-old-registry.md) | fixed |
+| [An interrupted `credential admin` could not be repeated](bugs/interrupted-credential-admin.md) | fixed |
+| [`SignerKeysMissedBlocks` fired for old misses when a replica returned](bugs/missed-block-alert-after-start.md) | fixed |
+| [Observers and audit files got the secrets of RPC URLs](bugs/observer-reads-rpc-token.md) | fixed |
+| [A restore from a copy of a stopped home left no gap](bugs/restored-home-leaves-no-audit-gap.md) | fixed |
+| [A stalled journal collected goroutines, and blocked the retry of a registry write](bugs/stalled-journal-piles-up-flushes.md) | fixed |
+| [The status and the metrics matched nodes by name, and ignored voting power](bugs/status-matches-nodes-by-name.md) | fixed |
+| [`signer status --wait` did not wait for a key in its election](bugs/status-wait-skips-election.md) | fixed |
 | [A command in the home of a replica of 2c8fdea broke that replica](bugs/command-upgrades-running-home.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
 | [A refused key change blocked later commands in a rolling upgrade](bugs/key-change-blocks-upgrade.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
 | [A replica of 2c8fdea counted as locked, and as hearing no peer](bugs/released-replica-ignores-lock.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
@@ -212,8 +236,9 @@ All entries, by component:
 | Decision | Status |
 |---|---|
 | [A nonce claim shortens the election of a CometBFT key](decisions/nonce-claim.md) | current |
-| [What a reference RPC may grant](decisions/reference-rpc-lease.md) | current |
+| [What a reference RPC may grant](decisions/reference-rpc-lease.md) | superseded: [the grant is deleted](bugs/reference-rpc-resumes-clone.md) |
 | [The last vote of a stock key](decisions/stock-last-vote.md) | current |
+| [Which double signatures of CometBFT keys a refusal removes](decisions/statements-for-stock-keys.md) | current |
 | [The lease of a stock key](decisions/stock-lease.md) | partly superseded by [nonce-claim](decisions/nonce-claim.md) |
 | [Serving unmodified CometBFT nodes](decisions/stock-nodes.md) | partly superseded by [stock-lease](decisions/stock-lease.md) |
 | [A CometBFT key resumes only with complete logs, and leaves only after a new precommit](decisions/stock-resume-needs-complete-logs.md) | current |
@@ -229,12 +254,12 @@ All entries, by component:
 | [An election never ended if most precommits were late](bugs/election-with-late-precommits.md) | **partly open** |
 | [A partial lock halts a CometBFT chain that has not committed its block](bugs/partial-lock-halts-chain.md) | **open** |
 | [With vote extensions, a failed node's precommit could not be delivered](bugs/precommit-of-failed-node.md) | **partly open** |
-| [A recovery from an older admin backup does not retire a stock key on the old replicas (open)](bugs/recovery-from-older-backup.md) | **open** |
 | [After a restart of all replicas, a locked CometBFT node gets a substitute that it cannot receive](bugs/restart-forgets-locked-node.md) | **partly open** |
 | [A silent replica and one restart end a stock key's lease](bugs/silent-replica-ends-stock-lease.md) | **open** |
 | [A split stock slot stays undecided while the third replica is down](bugs/split-stock-slot-without-third-replica.md) | **open** |
 | [Three key holders signed both votes of a split slot](bugs/three-holders-reverse-split.md) | **partly open** |
 | [The upgrade retired a returned stock key that had not signed since](bugs/upgrade-retires-idle-key.md) | **partly open** |
+| [Ending a retirement made intact logs incomplete](bugs/interrupted-migration-loses-complete-logs.md) | **partly open** |
 | [Claim floors were never applied](bugs/027-claim-floors.md) | fixed |
 | [A second export retired nothing](bugs/028-second-export.md) | fixed |
 | [A resume went ahead without some nodes' votes](bugs/029-resume-unread-votes.md) | fixed |
@@ -277,6 +302,17 @@ All entries, by component:
 | [The record of a recovery retired a stock key after its return](bugs/recovery-record-retires-returned-key.md) | fixed |
 | [A recovery refused a cluster that had once exported the key to a file](bugs/recovery-to-file-exporter.md) | fixed |
 | [A recovery took an earlier move of a stock key for its own](bugs/recovery-trusted-earlier-move.md) | fixed |
+| [A final state file did not complete lost logs](bugs/final-state-file-after-lost-logs.md) | fixed |
+| [`signer resume --height 0` accepted visibly lost logs](bugs/launch-on-lost-logs.md) | fixed |
+| [`signer recover` waited for an unused CometBFT key](bugs/recovery-waits-for-unused-stock-key.md) | fixed |
+| [A reference RPC gave a clone a lease beside its original](bugs/reference-rpc-resumes-clone.md) | fixed |
+| [A repeated export signed a prevote against the lock](bugs/repeated-export-abandons-lock.md) | fixed |
+| [A reset chain repeated the block of the trust root](bugs/reset-repeats-first-block.md) | fixed |
+| [One restored key holder signed above the stop height](bugs/restored-replica-passes-stop-height.md) | fixed |
+| [A former CometBFT key was stuck as a Haltsafe key of the same cluster](bugs/stock-key-returns-as-native-key.md) | fixed |
+| [A repeated move replaced the target's stop height](bugs/stop-height-of-moved-key.md) | fixed |
+| [After a restart, an unused CometBFT key could not leave](bugs/unused-stock-key-cannot-leave.md) | fixed |
+| [A recovery from an older admin backup did not retire a stock key on the old replicas](bugs/recovery-from-older-backup.md) | fixed |
 | [A recovery that is repeated in an RPC outage ends a stock key's lease (open)](bugs/repeated-recovery-ends-lease.md) | fixed by [stock-resume-needs-complete-logs](decisions/stock-resume-needs-complete-logs.md) |
 | [A replica that had missed a stock key's precommit prevoted against it](bugs/replica-misses-stock-lock.md) | fixed |
 | [A resume without logs ignored the lock of a precommit that an RPC showed](bugs/resume-ignores-shown-lock.md) | fixed |
@@ -323,6 +359,7 @@ All entries, by component:
 | [B106: a lagging node applies blocks 4.3 s into an outage](bugs/106-gate-credit.md) | **partly open** |
 | [B112: a slow application halts the chain](bugs/112-slow-application.md) | **partly open** |
 | [Two blocks committed in an outage of an overloaded network (open)](bugs/commits-in-overloaded-outage.md) | **open** |
+| [Rejected proposals filled every disk](bugs/rejected-rounds-fill-the-disk.md) | **partly open** |
 | [B91: a quorum that completes three rounds late is lost](bugs/091-late-quorum.md) | fixed |
 | [B92: the cut-off side of a site reports a halt and serves old state](bugs/092-false-halt.md) | fixed |
 | [B98: a restored node answers below a height that it has answered](bugs/098-outdated-bound.md) | fixed |
@@ -345,6 +382,9 @@ All entries, by component:
 | [A second cluster keeps the commit gate open](bugs/second-cluster-opens-gate.md) | fixed |
 | [A block commits 5 s after the signers lose power](bugs/silent-signer-opens-gate.md) | fixed |
 | [At a halt height, node status lists running validators as missing](bugs/stopped-nodes-look-missing.md) | fixed |
+| [An upgrade replaced the vote extensions of its block, and halted the chain](bugs/extensions-of-an-upgrade-block.md) | fixed |
+| [Large vote extensions cost a node with many keys half of its blocks](bugs/extensions-of-many-keys.md) | fixed |
+| [A standby's bad vote extension displaced its primary's](bugs/standby-extension-displaces-primary.md) | fixed |
 | [B101: paused peers look like an overload](bugs/101-paused-peers.md) | code replaced by [statement-waves](decisions/statement-waves.md) |
 | [B108: polls keep slow blocks slow](bugs/108-poll-feedback.md) | code replaced by [statement-waves](decisions/statement-waves.md) |
 | [restarts-with-old-quorum expects a halt report 3 s into an outage](bugs/halt-report-after-slow-round.md) | change reverted |
@@ -382,6 +422,11 @@ All entries, by component:
 | [B95: one connection blocks all handshakes](bugs/095-handshake-semaphore.md) | fixed |
 | [B97: messages are decoded before their counts are checked](bugs/097-element-counts.md) | fixed |
 | [B104: peer-list requests and padded records block transactions and discovery](bugs/104-address-requests.md) | fixed |
+| [The two builds of 0.4.0 banned each other](bugs/builds-share-protocol-version.md) | fixed |
+| [A stranger filled a node's memory before genesis_time](bugs/packets-before-genesis-time.md) | fixed |
+| [One message of routes hung a node](bugs/routes-with-one-prefix.md) | fixed |
+| [A congested validator banned its honest sentry](bugs/slow-peer-is-banned.md) | fixed |
+| [With a stale address book, a node dialed its seed only after minutes](bugs/stale-address-book.md) | fixed |
 | [B93: one false parity chunk halts the chain](bugs/093-false-parity.md) | code replaced by [recipes](decisions/recipes.md) |
 | [B94: long statement paths get honest sentries banned](bugs/094-statement-paths.md) | code replaced by [statement-waves](decisions/statement-waves.md) |
 | [B96: a peer forwards polls first and drops the answers](bugs/096-intercepted-floods.md) | code replaced by [statement-waves](decisions/statement-waves.md) |
@@ -391,6 +436,7 @@ All entries, by component:
 
 | Decision | Status |
 |---|---|
+| [Backups: an acceptance needs a second disk](decisions/backups.md) | current |
 | [Accept only what will commit, and report only what is final](decisions/mempool-admission.md) | partly superseded by [pool-on-lanes](decisions/pool-on-lanes.md) |
 | [The pool on lanes](decisions/pool-on-lanes.md) | current |
 | [Resends by any holder](decisions/resends.md) | current |
@@ -400,6 +446,7 @@ All entries, by component:
 
 | Bug | Status |
 |---|---|
+| [One peer's hashes decided what could execute again](bugs/false-hashes-after-snapshot.md) | **partly open** |
 | [Accepted transfers expired without a chance to commit](bugs/073-expiry-in-catch-up.md) | fixed |
 | [An external application executed the same bytes twice](bugs/076-external-replay.md) | fixed |
 | [In a halt, a full pool refused higher fees and kept its gap quota](bugs/089-full-pool-in-halt.md) | fixed |
@@ -413,6 +460,14 @@ All entries, by component:
 | [A node without a block's record executed its bytes again, or dropped accepted transactions](bugs/replay-after-snapshot.md) | fixed |
 | [With a high replay_check_height, a snapshot dropped accepted transactions](bugs/replay-check-height-drops-accepted.md) | fixed |
 | [The refusal named too high a replay_check_height](bugs/replay-check-height-too-high.md) | fixed |
+| [Accepted transactions were lost with their origin](bugs/acknowledged-and-discarded.md) | fixed |
+| [A confirmed backup protected nothing](bugs/backup-without-effect.md) | fixed |
+| [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |
+| [An earlier release ran on a migrated home, without its pending transactions](bugs/downgrade-overlooks-pending.md) | fixed |
+| [A healthy chain refused transactions](bugs/healthy-chain-refuses.md) | fixed |
+| [One origin's omitted transactions stopped every other origin](bugs/omitted-backlog-stops-others.md) | fixed |
+| [Pending transactions never committed after an upgrade](bugs/pending-transactions-at-upgrade.md) | fixed |
+| [A proposal took a transaction without its predecessor](bugs/proposal-skips-predecessor.md) | fixed |
 | [A transaction sent to two nodes reorders another client's transactions](bugs/shared-transaction-reorders.md) | fixed by [streams](decisions/streams.md) |
 | [A restart of the origin reordered its backlog](bugs/takeover-reorders.md) | fixed by [streams](decisions/streams.md) |
 | [A holder confirmed backups that it could not keep](bugs/071-confirmed-backups.md) | code replaced by [pool-on-lanes](decisions/pool-on-lanes.md) |
@@ -441,6 +496,7 @@ All entries, by component:
 
 | Bug | Status |
 |---|---|
+| [RPC requests exceeded their memory and starved other work](bugs/rpc-memory-and-time.md) | **partly open** |
 | [A committed transfer was `failed` during a backfill](bugs/069-failed-during-backfill.md) | fixed |
 | [`failed` was given without proof](bugs/070-failed-without-proof.md) | fixed |
 | [Overlapping `tx keygen` commands lost a key](bugs/077-keygen-overwrite.md) | fixed |
@@ -463,12 +519,16 @@ All entries, by component:
 | [CometBFT's client got no events long after a restart](bugs/resubscription-backlog.md) | fixed |
 | [A transaction lookup omitted its transfer events](bugs/tx-omits-events.md) | fixed |
 | [Two replies had no bound, and two had a shape that clients reject](bugs/unbounded-replies.md) | fixed |
+| [`blockchain` omitted the former chain's headers from a range across a takeover](bugs/blockchain-across-takeover.md) | fixed |
+| [Concurrent submissions made a validator miss blocks](bugs/commit-behind-submissions.md) | fixed |
+| [Searches presented partial results as complete](bugs/search-omits-results.md) | fixed |
 
 ## Storage, catch-up and ABCI
 
 | Decision | Status |
 |---|---|
 | [Following CometBFT's calls](decisions/abci-conformance.md) | current |
+| [What a node does with a block that it left unfinished](decisions/unfinished-block.md) | current |
 | [Application state: flat tables, one hash, checkpoints](decisions/application-state.md) | partly superseded by [large-state](decisions/large-state.md) |
 | [Lookup by hash in an archive](decisions/archive-lookup.md) | current |
 | [Block store: an append-only log, not a database](decisions/block-store.md) | current |
@@ -483,7 +543,9 @@ All entries, by component:
 |---|---|
 | [A node that was isolated at its start could not restore a snapshot](bugs/119-snapshot-after-init-chain.md) | **partly open** |
 | [A node served the unverified events of a single peer](bugs/single-holder-events.md) | **partly open** |
-| [An empty application executed blocks up to a gap](bugs/sync-into-gap.md) | **partly open** |
+| [A block executed again on an application that had not restarted](bugs/block-executed-twice.md) | **partly open** |
+| [Events that differed between nodes kept a chain halted](bugs/disputed-events-block-repair.md) | **partly open** |
+| [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |
 | [An archive with an empty store dropped its history](bugs/109-archive-loses-history.md) | fixed |
 | [A kill at the end of a snapshot restore deleted all blocks](bugs/110-interrupted-restore-drops-blocks.md) | fixed |
 | [False snapshot offers blocked catch-up](bugs/111-false-snapshots-block-catchup.md) | fixed |
@@ -514,6 +576,11 @@ All entries, by component:
 | [A trusted block above the snapshot prevented the sync](bugs/trusted-block-after-snapshot.md) | fixed |
 | [A node followed a false chain past its trusted block](bugs/trusted-hash-not-enforced.md) | fixed |
 | [After a sync with a trusted block, a key did not sign](bugs/wiped-node-lacks-links.md) | fixed |
+| [A failed flush of an index hung the node](bugs/failed-index-flush-hangs.md) | fixed |
+| [A failed write of an index's manifest panicked the node](bugs/index-manifest-panic.md) | fixed |
+| [Repairs used the block size of another height](bugs/repair-sized-by-another-block-limit.md) | fixed |
+| [A replay kept an emptied application from its snapshot](bugs/replay-before-snapshot.md) | fixed |
+| [An empty application executed blocks up to a gap](bugs/sync-into-gap.md) | fixed |
 
 ## Staking, genesis and upgrades
 
@@ -523,6 +590,7 @@ All entries, by component:
 | [Changing rules on a running chain](decisions/rules-version.md) | current |
 | [The price of state, hostile blocks, and accountable stake](decisions/state-price.md) | current |
 | [Taking over a CometBFT chain](decisions/takeover.md) | current |
+| [One data path, on top of a released 0.4.0](decisions/release-0.5.0.md) | current |
 
 | Limit | Status |
 |---|---|
@@ -531,6 +599,7 @@ All entries, by component:
 | Bug | Status |
 |---|---|
 | [A slash burned stake that was delegated after the offense](bugs/slash-of-later-stake.md) | **partly open** |
+| [Stake that voted only between two offenses was slashed](bugs/slash-between-offenses.md) | **partly open** |
 | [Valid key rotations halted the chain for good](bugs/123-rotations-halt-chain.md) | fixed |
 | [A rotation completed to a key that had never signed](bugs/124-rotation-to-silent-key.md) | fixed |
 | [An upgraded archive gave a wrong audit](bugs/125-upgrade-omits-events.md) | fixed |
@@ -551,6 +620,10 @@ All entries, by component:
 | [The slash of millions of records could not be stored](bugs/slash-exceeds-record.md) | fixed |
 | [A rotation halted a chain at a bare quorum](bugs/trial-at-bare-quorum.md) | fixed |
 | [One account could break the list of validators](bugs/validator-list-unbounded.md) | fixed |
+| [A vote on the block size revived expired evidence](bugs/evidence-age-after-size-vote.md) | fixed |
+| [Accepted evidence was lost in a restart](bugs/evidence-lost-in-restart.md) | fixed |
+| [After a takeover, an offense of the former chain got a false time and power](bugs/evidence-of-a-former-chain.md) | fixed |
+| [Free evidence stalled blocks and payouts](bugs/free-evidence-stalls-blocks-and-payouts.md) | fixed |
 
 ## Tests and measurements
 
