@@ -154,7 +154,14 @@ func (e *Extensions) addGroup(from *mesh.Peer, group chain.ExtensionGroup) {
 		rounds[group.Round] = map[int]chain.Extension{}
 	}
 	maps.Copy(rounds[group.Round], group.Extensions)
-	e.unforwarded = append(e.unforwarded, arrival{from, group})
+	// Equal data is sent once only within a group, and a node's keys publish one by one.
+	if index := slices.IndexFunc(e.unforwarded, func(earlier arrival) bool {
+		return earlier.from == from && earlier.Height == group.Height && earlier.Round == group.Round
+	}); index >= 0 {
+		maps.Copy(e.unforwarded[index].Extensions, group.Extensions)
+	} else {
+		e.unforwarded = append(e.unforwarded, arrival{from, group})
+	}
 	e.flushTimer.FireWithin(flushDelay)
 	e.onChange()
 }

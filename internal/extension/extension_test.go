@@ -94,15 +94,13 @@ func TestFloodDeliversLargestExtensionsAndOneOfEachKey(t *testing.T) {
 func TestFloodDeliversLargestExtensionOfManyKeysWithoutRepair(t *testing.T) {
 	const keyCount = 100
 	l := newLineWithValidators(t, 3, 1, keyCount)
-	indexes := make([]int, keyCount)
-	for index := range indexes {
-		indexes[index] = index
+	data := bytes.Repeat([]byte{1}, chain.MaxExtensionBytes)
+	for index := range keyCount {
+		l.nodes[0].publishGroup(l.signGroup(0, data, index))
 	}
-	group := l.signGroup(0, bytes.Repeat([]byte{1}, chain.MaxExtensionBytes), indexes...)
-	l.nodes[0].publishGroup(group)
 	l.Run(time.Second)
 	require.Len(t, l.nodes[2].listExtensions(0), keyCount)
-	require.Equal(t, group.Extensions[keyCount-1], l.nodes[2].listExtensions(0)[keyCount-1])
+	require.Equal(t, l.signGroup(0, data, keyCount-1).Extensions[keyCount-1], l.nodes[2].listExtensions(0)[keyCount-1])
 }
 
 func TestRepairDeliversDecidedRoundThatNodeHadIgnored(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Cause:** Each key's message repeated the node's one extension, 3.9 MB in all. The flood stops at a peer's window of 512 KiB, and repair was too late for the proposer.
 
-**Fix:** An entry has the data once, with up to 64 signers.
+**Fix:** An entry has the data once, with up to 64 signers. A third model found that my first version helped only repair: a node publishes its keys one by one, and the test had published them as one group. Extensions that wait for the same flush are now merged.
 
 **What remains:** Different extensions that together exceed the window still wait for repair.
 
