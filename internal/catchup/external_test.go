@@ -95,6 +95,35 @@ func TestCheckUnfinishedBlockAgainstResultsOfPeers(t *testing.T) {
 	require.EqualValues(t, 2, application.Height)
 }
 
+func TestCheckLastBlockOfHaltAfterLossOfStore(t *testing.T) {
+	t.Parallel()
+	for _, hasRestarted := range []bool{false, true} {
+		network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
+		source := network.StartNode(t, executiontest.Options{WrapApplication: (&executiontest.CounterApplication{}).Replace})
+		node := network.StartNode(t, executiontest.Options{WrapApplication: application.Replace})
+		require.NoError(t, node.ApplyBlock(t.Context(), source.CommitBlock(t)))
+		application.InterruptBlock(t, node, source.CommitBlock(t, []byte{0}))
+		if hasRestarted {
+			application.Restart()
+		}
+
+		node = network.StartNode(t, executiontest.Options{WrapApplication: application.Replace})
+		hosts := newValidatorHosts(t, network, 0, 0)
+		syncer := New(newConfig(hosts[0], node))
+		startResultsServer(t, hosts[1], source, keepEvents)
+		p2ptest.Start(t, hosts...)
+		syncer.SetPeerHeight(hosts[1].ID(), 2)
+		if err := syncer.resolveMismatch(t.Context()); hasRestarted {
+			require.NoError(t, err)
+			require.EqualValues(t, 2, application.Height)
+		} else {
+			require.ErrorContains(t, err, "restart the application")
+			require.EqualValues(t, 1, application.Height)
+		}
+		executiontest.RequireSameState(t, source.State(), node.State())
+	}
+}
+
 func TestOfferSnapshotToApplicationBelowPrunedBlocks(t *testing.T) {
 	t.Parallel()
 	network := executiontest.NewNetwork(t, 0, 10)

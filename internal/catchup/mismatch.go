@@ -19,7 +19,7 @@ const (
 	initChainTimeout = 30 * time.Second
 	// peerAnswerTimeout is how long the replay to an empty application waits for an answer from any peer.
 	peerAnswerTimeout = 10 * time.Second
-	// resultsTimeout is how long a validator waits for a reachable quorum to supply the results of an unfinished block.
+	// resultsTimeout is how long a node waits for reachable peers to prove the results of an unfinished block.
 	resultsTimeout = 3 * time.Second
 )
 
@@ -157,7 +157,7 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	checkpoint, err := s.obtainCheckpoint(ctx, hasBlock(height+1), height)
 	switch {
 	case err == nil:
-		return s.config.Executor.AdoptState(ctx, checkpoint)
+		return s.adoptApplicationState(ctx, checkpoint)
 	case isFatal(err):
 		return err
 	case s.hasBuiltInApplication():
@@ -175,6 +175,30 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	return nil
 }
 
+// adoptApplicationState moves the store to checkpoint. An external application may hold the next block uncommitted, and
+// the store has lost its record of that. Catch-up checks that block against its successor. If it has none, as in a
+// halt, it is replayed against proven results, unless there are none within resultsTimeout.
+func (s *Syncer) adoptApplicationState(ctx context.Context, checkpoint store.Checkpoint) error {
+	height, deadline := checkpoint.State.Height+1, time.Now().Add(resultsTimeout)
+	mayBeUnfinished := !s.hasBuiltInApplication() && height <= s.config.HaltHeight
+	for mayBeUnfinished && time.Now().Before(deadline) && !s.canFetchBlock(ctx, height+1) {
+		if before, entry, err := s.fetchProvenEntry(ctx, height, nil); err == nil {
+			return s.replayProvenEntry(ctx, before, entry)
+		}
+		if err := sleep(ctx, retryInterval); err != nil {
+			return err
+		}
+		s.client.refreshPeers(ctx)
+	}
+	return s.config.Executor.AdoptState(ctx, checkpoint)
+}
+
+// replayProvenEntry stores entry, which the application has not committed, and replays it.
+func (s *Syncer) replayProvenEntry(ctx context.Context, before *chain.State, entry store.Entry) error {
+	entry.EventStatus = store.EventStatus{IsUnconfirmed: true} // The replay supplies the node's own events.
+	return s.config.Executor.AdoptBlock(ctx, before, entry)
+}
+
 // finishBlock stores the proven results of a block that the application may hold uncommitted, so that the executor can
 // check its replay against them. With hasTimedOut, the chain is waiting for this node, so no peer will have them.
 func (s *Syncer) finishBlock(ctx context.Context, height int64, hasTimedOut bool) error {
@@ -187,8 +211,7 @@ func (s *Syncer) finishBlock(ctx context.Context, height int64, hasTimedOut bool
 	before, entry, err := s.fetchProvenEntry(ctx, height, after.State)
 	switch {
 	case err == nil:
-		entry.EventStatus = store.EventStatus{IsUnconfirmed: true} // The replay supplies the node's own events.
-		return s.config.Executor.AdoptBlock(ctx, before, entry)
+		return s.replayProvenEntry(ctx, before, entry)
 	case !s.canFetchBlock(ctx, height) && s.peers.needsSnapshot(height):
 		return s.replacePrunedBlocks(ctx, height)
 	}

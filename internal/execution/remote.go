@@ -50,6 +50,17 @@ type remoteConnection struct {
 	address string
 }
 
+func openConnection(address string) (remoteConnection, error) {
+	client := abciclient.NewSocketClient(address, true)
+	if err := client.Start(); err != nil {
+		// A new client's flush timer can fire, and then repeats every 20 ns until it is read or stopped.
+		// Stop ignores a client that has not started.
+		client.OnStop()
+		return remoteConnection{}, err
+	}
+	return remoteConnection{client, address}, nil
+}
+
 // DialApplication connects to address, which starts with tcp:// or unix://.
 func DialApplication(ctx context.Context, address string, logger *slog.Logger) (*RemoteApplication, error) {
 	if !strings.HasPrefix(address, "tcp://") && !strings.HasPrefix(address, "unix://") {
@@ -60,15 +71,10 @@ func DialApplication(ctx context.Context, address string, logger *slog.Logger) (
 	application := &RemoteApplication{}
 	for _, connection := range application.listConnections() {
 		for attempt := 0; connection.Client == nil; attempt++ {
-			client := abciclient.NewSocketClient(address, true)
-			err := client.Start()
-			if err == nil {
-				*connection = remoteConnection{client, address}
+			var err error
+			if *connection, err = openConnection(address); err == nil {
 				continue
 			}
-			// A new client's flush timer can fire, and then repeats every 20 ns until it is read or stopped.
-			// Stop ignores a client that has not started.
-			client.OnStop()
 			if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, fs.ErrNotExist) {
 				application.hasStartedAfterNode = true
 			}
@@ -251,19 +257,43 @@ func (a *RemoteApplication) FinalizeBlock(
 ) (*abci.ResponseFinalizeBlock, error) {
 	a.finalizeMutex.Lock()
 	defer a.finalizeMutex.Unlock()
-	wasConnected := a.consensus.IsRunning()
+	wasConnected, startTime := a.consensus.IsRunning(), time.Now()
 	response, err := callRemote(ctx, a.consensus, abciclient.Client.FinalizeBlock, request)
 	if err == nil || !wasConnected {
 		return response, err
 	}
-	// The client reports an exception like a broken connection. Only a process that still runs answers an Echo.
-	ctx, cancel := context.WithTimeout(ctx, echoTimeout)
+	ctx, cancel := context.WithTimeout(ctx, echoTimeout+time.Since(startTime))
 	defer cancel()
-	if _, echoErr := callRemote(ctx, a.query, abciclient.Client.Echo, ""); echoErr != nil {
+	if !a.confirmRefusal(ctx, request) {
 		return nil, err
 	}
 	a.hasRefusedBlock = true
 	return nil, fmt.Errorf("%w: %w", ErrBlockRefused, err)
+}
+
+// confirmRefusal reports whether the application still runs, and has itself ended the consensus connection at request.
+// CometBFT's server often closes that connection without sending its exception, which looks like a network failure
+// after the block has executed. In that case, request must also fail on a new connection.
+func (a *RemoteApplication) confirmRefusal(ctx context.Context, request *abci.RequestFinalizeBlock) bool {
+	answersEcho := func() bool {
+		_, err := callRemote(ctx, a.query, abciclient.Client.Echo, "")
+		return err == nil
+	}
+	// The client wraps the errors of its socket, and gives an exception as plain text.
+	if isRunning := answersEcho(); !isRunning || errors.Unwrap(a.consensus.Error()) == nil {
+		return isRunning
+	}
+	probe, err := openConnection(a.consensus.address)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = probe.Stop() }() // Stop fails only if the connection has already ended.
+	// A process that has replaced the application must not get request.
+	if !answersEcho() {
+		return false
+	}
+	_, err = callRemote(ctx, probe, abciclient.Client.FinalizeBlock, request)
+	return err != nil && ctx.Err() == nil
 }
 
 // ExtendVote uses the consensus connection.

@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abciserver "github.com/cometbft/cometbft/abci/server"
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
 )
@@ -137,4 +140,43 @@ func TestDetectRestartOfRemoteApplication(t *testing.T) {
 	require.False(t, remote.HasExited(t.Context()))
 	require.NoError(t, server.Stop())
 	require.True(t, remote.HasExited(t.Context()))
+}
+
+func TestEraseStartedBlockOnlyAfterConfirmedRefusal(t *testing.T) {
+	// The server closes only the connection of a request that panics.
+	closeConnection := func(context.Context) error { panic("close the connection") }
+	hasClosed := false
+	for name, test := range map[string]struct {
+		afterFinalize func(context.Context) error
+		isRefusal     bool
+	}{
+		"exception":             {func(context.Context) error { return errors.New("upgrade needed") }, true},
+		"every connection ends": {closeConnection, true},
+		"one connection ends": {func(ctx context.Context) error {
+			if hasClosed {
+				return nil
+			}
+			hasClosed = true
+			return closeConnection(ctx)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			address := "unix://" + filepath.Join(t.TempDir(), "s")
+			server := abciserver.NewSocketServer(address, &executiontest.CounterApplication{AfterFinalize: test.afterFinalize})
+			server.SetLogger(cmtlog.NewNopLogger())
+			require.NoError(t, server.Start())
+			t.Cleanup(func() { _ = server.Stop() })
+			remote, err := execution.DialApplication(t.Context(), address, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			defer remote.Close()
+			node := executiontest.NewNetwork(t, 0, 10).StartNode(t,
+				executiontest.Options{WrapApplication: func(*app.Application) abci.Application { return remote }})
+			err = node.ApplyBlock(t.Context(), node.DecideBlock(t, node.ProposeBlock(t)))
+			require.Error(t, err)
+			require.Equal(t, test.isRefusal, errors.Is(err, execution.ErrBlockRefused))
+			started, err := node.Store.LoadStartedBlock()
+			require.NoError(t, err)
+			require.Equal(t, test.isRefusal, started.Height == 0)
+		})
+	}
 }

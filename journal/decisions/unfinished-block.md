@@ -16,6 +16,7 @@ After a start, the first of these rules that applies decides:
 | Nothing | Waits, and its status asks for a restart of the application |
 
 A failed comparison stops the node with nothing committed. Catch-up also compares each block with the next header before `Commit`, which covers a deleted `data/`.
+The last block of a halt has none, so a node whose application is ahead of its store waits 3 s for the third rule.
 
 **Options that failed:**
 
