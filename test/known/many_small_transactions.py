@@ -19,8 +19,7 @@ class SummarizingApplication(Application):
             is_valid = request.list_values(1)[-1] == SUMMARY
             self.rejection_count += not is_valid
             return {1: ACCEPT if is_valid else REJECT}
-        response = super().answer_request(kind, request)
-        return response | {2: [{} for _ in request.list_values(1)]} if kind == FINALIZE_BLOCK else response
+        return super().answer_request(kind, request)
 
 
 def check_progress():

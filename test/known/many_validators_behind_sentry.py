@@ -1,15 +1,8 @@
 # Expected failure (race): the sentry has \d+ of 36 nodes as peers, and the worst key signed \d+ of
 """36 validators name one ordinary node with --sentry. CONTROL=1 also lists them among that node's persistent peers."""
-from harness.native import *
+from harness.sentry import *
 
 VALIDATOR_COUNT, FIRST_HEIGHT, BLOCK_COUNT = 36, 10, 20
-
-
-class SentryNetwork(Network):
-    def add_node(self, home, cluster, key_name):
-        if not self.nodes:
-            super().add_node("sentry")
-        self.nodes[home] = Node(home, [], cluster, key_name, flags=[f"--sentry={self.nodes['sentry'].address}"])
 
 
 def check_all_keys_sign():
