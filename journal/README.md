@@ -385,6 +385,7 @@ All entries, by component:
 | [An upgrade replaced the vote extensions of its block, and halted the chain](bugs/extensions-of-an-upgrade-block.md) | fixed |
 | [Large vote extensions cost a node with many keys half of its blocks](bugs/extensions-of-many-keys.md) | fixed |
 | [A standby's bad vote extension displaced its primary's](bugs/standby-extension-displaces-primary.md) | fixed |
+| [Resumption took 40 s after applications had hung for ten minutes](bugs/late-resumption-after-hung-applications.md) | fixed |
 | [B101: paused peers look like an overload](bugs/101-paused-peers.md) | code replaced by [statement-waves](decisions/statement-waves.md) |
 | [B108: polls keep slow blocks slow](bugs/108-poll-feedback.md) | code replaced by [statement-waves](decisions/statement-waves.md) |
 | [restarts-with-old-quorum expects a halt report 3 s into an outage](bugs/halt-report-after-slow-round.md) | change reverted |
