@@ -582,6 +582,7 @@ All entries, by component:
 | [Repairs used the block size of another height](bugs/repair-sized-by-another-block-limit.md) | fixed |
 | [A replay kept an emptied application from its snapshot](bugs/replay-before-snapshot.md) | fixed |
 | [An empty application executed blocks up to a gap](bugs/sync-into-gap.md) | fixed |
+| [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | fixed |
 
 ## Staking, genesis and upgrades
 
