@@ -21,7 +21,7 @@ This is still no proof: the veto must arrive within two rounds. [Round windows](
 | Repeat the challenge through the collector | Every signer would do a majority read twice a second until the claims, and attesters would record a request of a handover's source. Not built |
 | Keep the old veto, and sign it with the consensus key | Rejected on paper. It does not name the identity, so any validator could put replica A's nonce under B's identity into a challenge, and B would fence A for good |
 | A veto fences the receiver's whole cluster | Rejected. One cloned replica whose veto crosses its original's would stop all three. Two majorities share an index, so a veto per index suffices, once peers pass announcements on and evict a vetoed peer |
-| A veto for each key, and no other | Built first, on the guess that a pass over all keys per veto was the only cause of the 41 s delay with 1,000 keys. It passed 5 of 8 runs. In the others, under a load average of 150 to 240 on 32 cores, hundreds of keys stayed unfenced for 30 s. Their logs were not kept. The likely cause is answers of 236 KB, twice a second, against a budget of 192 KiB a second |
+| A veto for each key, and no other | Built first, on the guess that a pass over all keys per veto was the only cause of the 41 s delay with 1,000 keys. It passed 6 of 9 runs. In the others, under a load average of 150 to 240 on 32 cores, hundreds of keys stayed unfenced for 30 s. Their logs were not kept. The likely cause is answers of 236 KB, twice a second, against a budget of 192 KiB a second |
 | One veto for all keys, by any consensus key | Rejected. Whoever holds one key could stop the cluster's others |
 | One veto for all keys, by the replica key that a clone shares (chosen, with a veto for each key where the replica keys differ) | One small message, which overtakes bulk data and has twice the backlog limit |
 | Announcements (chosen) | One payload per node. The end of the announcements is the acknowledgement, so nothing else is retried |
