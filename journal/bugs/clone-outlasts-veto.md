@@ -19,6 +19,9 @@
 | fence-6 | A retired source did not veto (a). A clone without a node retired for its original (b) | A retired replica vetoes. A handover's target announces which indexes have retired | 6: 1, and 7: 16 |
 | fence-7 | With 1,000 keys each veto visited every key, took up to 41 s, and was sent four times only | One veto covers all keys, and announcements repeat | Not modelled: the simulator has no processing time |
 
+fence-7 is narrowed, and not closed. With both nodes on one core that other work had saturated, so that each got 15 to 30% of it, one run of six still left 488 keys unfenced after 30 s, without a double signature.
+In an instrumented run under that load, the original's node was over a minute behind on the frames of its replicas, among which a veto waits. That is the [open case](../decisions/round-windows.md) of a late veto.
+
 The simulator had missed them because its only profile with such clones had no restart, cut or command, and its vetoes nearly always preceded the halt proof. `planned-halt` has those faults, delays and loses
 vetoes, and checks that no two disjoint majorities stay unfenced.
 
