@@ -56,8 +56,22 @@ These are runs in virtual time with `--machine small`, one for each of the seeds
 
 So such an origin loses about a tenth of its rate. With an external application it cannot stripe, because a holder needs the predecessors, and gets what one connection carries.
 
+## Random faults
+
+A recorder ran 20 new seeds of 150 s, half of them with an external application and disks that lose unsynced writes. Its checker excused a loss only if the origin and a node in another site had both lost their disks,
+and never had to. The runs were spread over three successive builds, and shared five cores in threes.
+
+| Result | Runs |
+|---|---|
+| Every check held | 15 |
+| Accepted sequences failed, because of [a check state that outlived its node](../bugs/proposal-skips-predecessor.md#a-check-state-that-outlives-the-node). The seed passed after the fix | 1 |
+| Only checks outside the pool failed: a slow catch-up, missed blocks after a halt, a node's status, a signer's status | 4 |
+
+One run also showed the stated exception to the order: after a power loss everywhere, an origin with a restored disk accepted transactions that passed those which only its holder had.
+The origin cannot know which node that is, so it would have to wait for all of them.
+
 ## Wrong guesses
 
 - The first version searched the hashes of pruned blocks for `data/stream-peers`, before that database is open, and so loaded nothing. Only a script with real processes showed it.
 - I expected one holder to suffice, since the nearest other site is usually close. See the costs.
-- A model that wrote none of it broke the first version in five ways within 20 minutes: [holders](../bugs/backup-without-effect.md) and [shares](../bugs/omitted-backlog-stops-others.md#later-finds).
+- A model that wrote none of it broke the first version in six ways: [holders](../bugs/backup-without-effect.md) and [shares](../bugs/omitted-backlog-stops-others.md#later-finds).
