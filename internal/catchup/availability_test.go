@@ -163,9 +163,13 @@ func TestContinueRestoreAfterChunkFails(t *testing.T) {
 	network := executiontest.NewNetwork(t, 40_000, 10)
 	source := network.StartNode(t, pruningOptions)
 	source.CommitTransferBlocks(t, 23, 0)
-	for name, fail := range map[string]func(*catchuppb.Response){
-		"refusal":       func(response *catchuppb.Response) { response.Refusal = "busy" },
-		"late response": func(*catchuppb.Response) { time.Sleep(4500 * time.Millisecond) },
+	for name, fail := range map[string]func(response *catchuppb.Response, send func()){
+		"refusal": func(response *catchuppb.Response, send func()) {
+			response.Refusal = "busy"
+			send()
+		},
+		// A sleep in the handler would also hold the pongs, and so close the connection.
+		"late response": func(_ *catchuppb.Response, send func()) { time.AfterFunc(4500*time.Millisecond, send) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -173,12 +177,14 @@ func TestContinueRestoreAfterChunkFails(t *testing.T) {
 			node := network.StartNode(t, executiontest.Options{WrapApplication: application.wrap})
 			syncer := startSyncer(t, newConfig(hosts[0], node))
 			var hasFailed atomic.Bool
+			sender := newServer(newConfig(hosts[1], source))
 			startEditingServer(t, hosts[1], source,
 				func(request *catchuppb.Request, response *catchuppb.Response) bool {
-					if request.ChunkIndex == 1 && !hasFailed.Swap(true) {
-						fail(response)
+					if request.ChunkIndex != 1 || hasFailed.Swap(true) {
+						return true
 					}
-					return true
+					fail(response, func() { sender.sendResponse(hosts[0].ID(), request, response) })
+					return false
 				})
 			p2ptest.Start(t, hosts...)
 			waitForState(t, syncer, source, hosts[1])
