@@ -85,6 +85,7 @@ All entries, by component:
 | [A key misses blocks while two replicas run](bugs/024-silent-replica.md) | **open** |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
 | [A home from before its chain let a key sign a reused chain ID](bugs/home-that-names-no-chain.md) | **partly open** |
+| [Eight ways in which a clone stayed unfenced beside its original](bugs/clone-outlasts-veto.md) | **partly open** |
 | [A key without a history restarted its chain at height 1](bugs/001-restart-at-genesis.md) | fixed |
 | [One replica signed alone beside the other two](bugs/002-majorities-around-growth.md) | fixed |
 | [Operator statements had no scope and no end](bugs/003-statement-scope.md) | fixed |
@@ -131,7 +132,6 @@ All entries, by component:
 | [A fenced key blocked its node at the first height](bugs/unknown-genesis-powers.md) | fixed |
 | [The last trust root before a halt stayed out of the registry](bugs/unreported-trust-root.md) | fixed |
 | [The upgrade relaunched a live key](bugs/upgrade-with-several-genesis-hashes.md) | fixed |
-| [Eight ways in which a clone stayed unfenced beside its original](bugs/clone-outlasts-veto.md) | fixed |
 | [A genesis that was corrected after rounds of nil votes never launched](bugs/correction-after-nil-rounds.md) | fixed |
 | [Four gaps in the first version of announcements](bugs/gaps-in-announcements.md) | fixed |
 | [A replica that missed a key's removal kept its former kind](bugs/replica-keeps-former-kind-of-key.md) | fixed |
@@ -547,6 +547,7 @@ All entries, by component:
 | [A block executed again on an application that had not restarted](bugs/block-executed-twice.md) | **partly open** |
 | [Events that differed between nodes kept a chain halted](bugs/disputed-events-block-repair.md) | **partly open** |
 | [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |
+| [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | **partly open** |
 | [An archive with an empty store dropped its history](bugs/109-archive-loses-history.md) | fixed |
 | [A kill at the end of a snapshot restore deleted all blocks](bugs/110-interrupted-restore-drops-blocks.md) | fixed |
 | [False snapshot offers blocked catch-up](bugs/111-false-snapshots-block-catchup.md) | fixed |
@@ -582,7 +583,6 @@ All entries, by component:
 | [Repairs used the block size of another height](bugs/repair-sized-by-another-block-limit.md) | fixed |
 | [A replay kept an emptied application from its snapshot](bugs/replay-before-snapshot.md) | fixed |
 | [An empty application executed blocks up to a gap](bugs/sync-into-gap.md) | fixed |
-| [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | fixed |
 
 ## Staking, genesis and upgrades
 
