@@ -330,3 +330,10 @@ func TestOneStatementEndsVetoOfOtherCluster(t *testing.T) {
 		require.True(t, f.describeLatest().Listed)
 	}
 }
+
+// The claim may list the key from before `signer replace`, and a clone has the replica's current one.
+func TestAnnouncementNamesCurrentReplicaKey(t *testing.T) {
+	replaced := chain.ClaimMember{ReplicaKey: otherMembers[0].ReplicaKey, Identity: runningMembers[0].Identity}
+	f := newClaimedFixture(t, ownCluster, replaceOwnMember(replaced))
+	require.Equal(t, []protocol.Announcement{ownAnnouncement}, f.ListAnnouncements())
+}
