@@ -16,8 +16,9 @@ func TestHomeThatIsRenamedBackCountsAsRestored(t *testing.T) {
 	d.Run("mv main/a backup; cp -a backup main/a")
 	d.start("main/a")
 	d.waitForPrecommit()
-	// A halt proof lets the copy sign earlier, but it counts as restored until its claim is in force.
+	// A halt proof lets the copy sign earlier, but it counts as restored until its log has a vote under its claim.
 	d.waitForOutput("haltsafe signer status --home $ADMIN --json | jq -r .keys[0].state", "^continuous$")
+	d.waitForPrecommit()
 	for _, step := range [][2]string{{"true", "intact"}, {"rm -r main/a; mv backup main/a", "restored"}} {
 		d.stop("main/a", "primary", "standby")
 		d.Run(step[0])

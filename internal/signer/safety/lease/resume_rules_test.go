@@ -74,6 +74,14 @@ func TestLaunchWithoutLogsNeedsLowClaimFloor(t *testing.T) {
 	}
 }
 
+func TestUnseenChainIsNoLaunch(t *testing.T) {
+	f := newFixture(1, 1)
+	f.replica.Log.IsIntact = false
+	require.False(t, f.hasCompleteLogs(chain.Position{}))
+	f.ObserveChain(ownKey, &Observation{})
+	require.True(t, f.hasCompleteLogs(chain.Position{}))
+}
+
 func TestKeyThatHadLogsCannotLaunchWithoutThem(t *testing.T) {
 	for name, prepare := range map[string]func(*Replica){
 		"activated": func(replica *Replica) { replica.IsActivated = true },
