@@ -21,7 +21,8 @@ type stockArrival struct {
 	// isRepetition means that a recovery finds the key signing here, and its move recorded in the source's home; or
 	// that a reuse finds the entry's first revision, which has therefore never left.
 	isRepetition bool
-	// isAboveLeases means that a state file is later than every lease and import that the key's claim floor shows.
+	// isAboveLeases means that a state file is later than every lease and import that the key's claim floor or the
+	// chain's trust root shows.
 	isAboveLeases bool
 }
 
@@ -64,7 +65,10 @@ func (a *Admin) planStockArrivals(
 		// Only the logs get the mark, and after a reset no trust root covers it. A pending floor allows no claim at all.
 		if record := arrival.Record; record != nil && arrival.source == nil && !current.ClaimFloors[key.ID()].IsPending {
 			floor := lease.NewClaimFloor(record.HighWaterMark.Height)
-			arrival.isAboveLeases = floor.Height > current.ClaimFloors[key.ID()].Height
+			// Release 0.4.0 raised no floor at an import, and stored no block hash. So a root with one follows its imports.
+			root := current.StockRoots[key.ChainID]
+			arrival.isAboveLeases = floor.Height > current.ClaimFloors[key.ID()].Height &&
+				!root.BlockHash.IsZero() && record.HighWaterMark.Height >= root.Height
 			next.raiseClaimFloor(current, key.ID(), floor)
 		}
 		if !isArriving || arrival.isRepetition || arrival.source == nil {
@@ -78,9 +82,7 @@ func (a *Admin) planStockArrivals(
 		}
 		next.copyStopHeight(current, key, arrival.source.StopHeights[key.ID()])
 		root := arrival.source.StockRoots[key.ChainID]
-		if isRecovery && isNewOrExported(key) && root.BlockHash.IsZero() {
-			// Nothing would tell the key's chain from one that was reset under its ID.
-			floor := current.ClaimFloors[key.ID()]
+		if floor := current.ClaimFloors[key.ID()]; isRecovery && needsResetStatement(key, floor, root) {
 			next.ClaimFloors[key.ID()] = lease.ClaimFloor{
 				Revision: floor.Revision + 1, IsPending: true, Height: max(floor.Height, next.ClaimFloors[key.ID()].Height),
 			}
@@ -99,6 +101,14 @@ func (a *Admin) planStockArrivals(
 		return err
 	}
 	return a.planStockRoots(ctx, next, arrivals, sourceRoots)
+}
+
+// needsResetStatement reports whether nothing would tell the chain of a recovered key from one that was reset under its
+// ID. floor is the target's, and has a revision once a recovery has made it pending. sourceRoot cannot end that wait,
+// because the target may have stored a root of the reset chain meanwhile.
+func needsResetStatement(key registry.Key, floor lease.ClaimFloor, sourceRoot chainwatch.TrustRoot) bool {
+	isPrepared := !key.Activated && floor.Revision == 0
+	return floor.IsPending && floor.Revision > 0 || sourceRoot.BlockHash.IsZero() && (isNewOrExported(key) || isPrepared)
 }
 
 // isNewOrExported reports whether no earlier attempt has completed the arrival of key, an entry of planImport.

@@ -4,6 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 func TestRecoveryFromHomeWithoutPinNeedsStatement(t *testing.T) {
@@ -21,4 +28,67 @@ func TestRecoveryFromHomeWithoutPinNeedsStatement(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Len(t, target.admin.GetRegistry().Keys, 3)
+}
+
+// recordChain stores in the admin home that the stock key has signed up to height. blockHash may be zero.
+func (c *testCluster) recordChain(key registry.Key, height int64, blockHash chain.Hash) {
+	next := c.admin.newChange()
+	next.ClaimFloors[key.ID()] = lease.NewClaimFloor(height)
+	next.StockRoots[key.ChainID] = chainwatch.TrustRoot{Height: height, BlockHash: blockHash}
+	require.NoError(c.t, c.admin.mergeChange(next))
+}
+
+func TestOnlyStatementEndsPendingFloorOfRecovery(t *testing.T) {
+	t.Parallel()
+	lost, target := startTestCluster(t), startTestCluster(t)
+	key, options := lost.generateKey("moved"), MigrateOptions{Keys: []string{"moved"}}
+	lost.recordChain(key, 10, chain.Hash{})
+	_, err := PrepareMigration(t.Context(), lost.admin, target.admin, options)
+	require.NoError(t, err)
+	lost.stopReplicas(testReplicaNames...)
+	getFloor := func() lease.ClaimFloor { return target.admin.GetRegistry().ClaimFloors[key.ID()] }
+	prepareRecovery := func() {
+		_, err := PrepareRecovery(t.Context(), lost.admin, target.admin, options)
+		require.NoError(t, err)
+	}
+
+	prepareRecovery()
+	require.True(t, getFloor().IsPending, "after a prepared migration")
+
+	lost.recordChain(key, 20, chain.Hash{1})
+	prepareRecovery()
+	require.True(t, getFloor().IsPending, "after a repetition with a later home")
+
+	status := &protocol.KeyStatus{}
+	status.Lease.View.Height = 30
+	statuses, driver := map[protocol.KeyID][]*protocol.KeyStatus{key.ID(): {status}}, recoveryDriver{target: target.admin}
+	require.NoError(t, driver.raiseClaimFloors(t.Context(), []registry.Key{key}, statuses))
+	require.True(t, getFloor().IsPending, "after the recovery of a key that is no validator")
+	require.Equal(t, lease.NewClaimFloor(30).Height, getFloor().Height)
+
+	_, err = target.admin.ResumeKeys(t.Context(), ResumeSpec{ChainID: testChainID, WasNeverReset: true})
+	require.NoError(t, err)
+	prepareRecovery()
+	require.False(t, getFloor().IsPending)
+}
+
+func TestStateFileBelowTrustRootCompletesNoLogs(t *testing.T) {
+	t.Parallel()
+	c := initTestCluster(t)
+	key := c.generateKey("imported")
+	c.recordChain(key, 10, chain.Hash{})
+	isFinal := func(height int64) bool {
+		record := &interchange.Record{}
+		record.HighWaterMark.Height = height
+		arrivals := []stockArrival{{KeyImport: KeyImport{Record: record}, key: key}}
+		require.NoError(t, c.admin.planStockArrivals(t.Context(), c.admin.newChange(), arrivals, false))
+		return arrivals[0].replacesLostLogs(nil)
+	}
+	require.False(t, isFinal(50), "release 0.4.0 may have imported the file since it stored the root")
+
+	next := c.admin.newChange()
+	next.StockRoots[key.ChainID] = chainwatch.TrustRoot{Height: 60, BlockHash: chain.Hash{1}}
+	require.NoError(t, c.admin.mergeChange(next))
+	require.False(t, isFinal(50))
+	require.True(t, isFinal(60))
 }

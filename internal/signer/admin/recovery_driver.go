@@ -128,10 +128,13 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 func (d *recoveryDriver) raiseClaimFloors(
 	ctx context.Context, keys []registry.Key, statuses map[protocol.KeyID][]*protocol.KeyStatus,
 ) error {
-	next := d.target.newChange()
+	current, next := d.target.GetRegistry(), d.target.newChange()
 	for _, key := range keys {
 		if height := findViewHeight(statuses[key.ID()]); key.Stock && height > 0 {
-			next.raiseClaimFloor(d.target.GetRegistry(), key.ID(), lease.NewClaimFloor(height))
+			// A key that is no validator has no fence, so it counts as recovered even while it waits for a statement.
+			floor := lease.NewClaimFloor(height)
+			floor.IsPending = current.ClaimFloors[key.ID()].IsPending
+			next.raiseClaimFloor(current, key.ID(), floor)
 		}
 	}
 	if len(next.ClaimFloors) == 0 {

@@ -55,7 +55,7 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	contents := b.server.home.GetRegistry()
 	change := contents.NewChange()
 	if root != nil {
-		if b.server.hasPeerOnPreviousRelease() {
+		if _, previousCount := b.server.countPeersByRelease(); previousCount > 0 {
 			root.BlockHash = chain.Hash{} // That peer would refuse a signed registry with the field.
 		}
 		change.StockRoots[chainID] = *root
@@ -77,16 +77,25 @@ func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
 	}
 }
 
-// hasPeerOnPreviousRelease reports whether a replica of release 0.4.0 is connected.
-func (s *server) hasPeerOnPreviousRelease() bool {
+func (b stockBackend) IsClusterUpgraded() bool {
+	currentCount, _ := b.server.countPeersByRelease()
+	return currentCount == len(b.server.configured.Cluster.Members)-1
+}
+
+// countPeersByRelease counts the connected peers of this release, and those of release 0.4.0.
+func (s *server) countPeersByRelease() (currentCount, previousCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, links := range s.peers {
-		if len(links) > 0 && links[len(links)-1].connection.IsPreviousRelease() {
-			return true
+		switch {
+		case len(links) == 0:
+		case links[len(links)-1].connection.IsPreviousRelease():
+			previousCount++
+		default:
+			currentCount++
 		}
 	}
-	return false
+	return currentCount, previousCount
 }
 
 // applyAttachments makes the replica and the front end follow the registry's stock nodes.

@@ -70,11 +70,13 @@ func (w *Watcher) IsAwaitingRoot(height int64) bool {
 	return w.published == nil && height <= w.root.Height
 }
 
-// takeNewTrustRoot returns the last verified block if it is above the stored one and a write is due, or nil.
-func (w *Watcher) takeNewTrustRoot() *TrustRoot {
+// takeNewTrustRoot returns the last verified block if it is above the stored one and a write is due, or nil. After
+// an upgrade a root without a block hash is due at once, because the next backups must name a block.
+func (w *Watcher) takeNewTrustRoot(isClusterUpgraded bool) *TrustRoot {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.trusted.getHeight() <= w.root.Height || time.Since(w.rootSaveTime) < rootSaveInterval {
+	isDue := time.Since(w.rootSaveTime) >= rootSaveInterval || isClusterUpgraded && w.root.BlockHash.IsZero()
+	if w.trusted.getHeight() <= w.root.Height || !isDue {
 		return nil
 	}
 	root := &TrustRoot{Revision: w.root.Revision, Height: w.trusted.height, Validators: w.trusted.validators}

@@ -26,6 +26,8 @@ type Observer interface {
 	ObserveChain(chainID string, observation *lease.Observation)
 	// SaveProgress is called regularly, with root if a new one is to be stored. It may wait for the disk.
 	SaveProgress(chainID string, root *TrustRoot)
+	// IsClusterUpgraded reports whether every peer is connected, and can store TrustRoot.BlockHash.
+	IsClusterUpgraded() bool
 }
 
 // Config configures a Watcher.
@@ -105,7 +107,7 @@ func (w *Watcher) SetSources(ctx context.Context, tasks *sync.WaitGroup, sources
 func (w *Watcher) Run(ctx context.Context) {
 	defer w.config.Observer.ObserveChain(w.config.ChainID, nil)
 	for platform.Sleep(ctx, pollInterval) {
-		w.config.Observer.SaveProgress(w.config.ChainID, w.takeNewTrustRoot())
+		w.config.Observer.SaveProgress(w.config.ChainID, w.takeNewTrustRoot(w.config.Observer.IsClusterUpgraded()))
 		w.mutex.Lock()
 		w.publishObservation(w.findBestObservation())
 		isDue := w.published != nil && time.Since(w.advanceTime) >= haltTimeout &&

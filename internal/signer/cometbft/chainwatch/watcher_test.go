@@ -31,6 +31,8 @@ type recorder struct {
 	*chainwatch.Watcher
 	address string
 	roots   chan chainwatch.TrustRoot
+	// isUpgraded is the result of IsClusterUpgraded.
+	isUpgraded atomic.Bool
 
 	mutex sync.Mutex
 	last  *lease.Observation
@@ -52,6 +54,8 @@ func (r *recorder) SaveProgress(_ string, root *chainwatch.TrustRoot) {
 		r.roots <- *root
 	}
 }
+
+func (r *recorder) IsClusterUpgraded() bool { return r.isUpgraded.Load() }
 
 func startWatcher(t *testing.T, address string, root chainwatch.TrustRoot, others ...chainwatch.Source) *recorder {
 	started := &recorder{address: address, roots: make(chan chainwatch.TrustRoot, 2)}
@@ -153,6 +157,23 @@ func TestFirstBlockIsNoLastingRoot(t *testing.T) {
 	root := <-watcher.roots
 	require.EqualValues(t, 2, root.Height)
 	require.NotZero(t, root.BlockHash)
+}
+
+func TestRootGetsBlockHashRightAfterUpgrade(t *testing.T) {
+	stock := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(90))
+	stock.AddBlocks(2)
+	watcher := startWatcher(t, stock.StartServer(nil), chainwatch.TrustRoot{})
+	root := <-watcher.roots
+	root.BlockHash = chain.Hash{} // The replica drops it beside a peer of release 0.4.0.
+	watcher.SetTrustRoot(root)
+	watcher.isUpgraded.Store(true)
+	stock.AddBlocks(1)
+	select {
+	case root = <-watcher.roots:
+		require.NotZero(t, root.BlockHash)
+	case <-time.After(time.Minute):
+		t.Fatal("the watcher waits for the regular renewal of the root")
+	}
 }
 
 func TestRelaunchAboveStoredRootIsNotFollowed(t *testing.T) {

@@ -121,6 +121,8 @@ func (b *testBackend) GetTrustRoot(string) chainwatch.TrustRoot { return b.root 
 
 func (*testBackend) SaveProgress(string, *chainwatch.TrustRoot) {}
 
+func (*testBackend) IsClusterUpgraded() bool { return true }
+
 // startNodes returns the privval clients of CometBFT nodes that share the key.
 func startNodes(t *testing.T, count int, rpcAddress string) (*Frontend, []*privval.SignerClient) {
 	return startNodesWithBackend(t, newTestBackend(t), count, rpcAddress)
