@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -70,6 +73,30 @@ func TestOnlyStatementEndsPendingFloorOfRecovery(t *testing.T) {
 	require.NoError(t, err)
 	prepareRecovery()
 	require.False(t, getFloor().IsPending)
+}
+
+func TestRecoveredKeyCannotLaunchOnLostLogs(t *testing.T) {
+	t.Parallel()
+	lost, target := initTestCluster(t), startTestCluster(t)
+	key := lost.generateKey("moved")
+	_, err := PrepareRecovery(t.Context(), lost.admin, target.admin, MigrateOptions{})
+	require.NoError(t, err)
+	stock := rpctest.NewChain(t, testChainID, 1, rpctest.NewSigner(60), rpctest.NewValidator(key.PublicKey, 40))
+	require.NoError(t, target.admin.Attach(t.Context(), AttachmentSpec{
+		Key: key.Name, Replica: "a", Address: "tcp://" + target.allocateAddress(""), RPCAddress: stock.StartServer(nil),
+	}))
+	target.stopReplicas(testReplicaNames...)
+	for _, name := range testReplicaNames {
+		require.NoError(t, os.RemoveAll(target.join(name, "data")))
+		target.startReplica(name, target.join(name))
+	}
+	target.waitUntilJoined(key)
+	var statuses []*protocol.KeyStatus
+	target.waitUntil("a replica sees the chain", func() bool {
+		statuses = target.admin.readStatuses(t.Context(), key)[key.ID()]
+		return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.Lease.View.IsKnown })
+	})
+	require.False(t, hasCompleteLogs(statuses))
 }
 
 func TestStateFileBelowTrustRootCompletesNoLogs(t *testing.T) {

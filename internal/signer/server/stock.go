@@ -128,7 +128,10 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 		s.replica.SetWatchedKeys(isWatched)
 		s.replica.SetClaimFloors(contents.ClaimFloors)
 		s.replica.SetStopHeights(contents.StopHeights)
-		s.replica.SetActivatedKeys(func(id protocol.KeyID) bool { return contents.Keys[id].Activated })
+		// A floor has a revision after a recovery or a reset. The key had logs then, even if this replica's do not show it.
+		s.replica.SetActivatedKeys(func(id protocol.KeyID) bool {
+			return contents.Keys[id].Activated || contents.ClaimFloors[id].Revision > 0
+		})
 	})
 	s.privval.SetAttachments(attachments, watchedKeys)
 }
