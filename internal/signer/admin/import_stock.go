@@ -53,7 +53,8 @@ func (a *Admin) planStockArrivals(
 	}
 	for index := range arrivals {
 		arrival, key := &arrivals[index], arrivals[index].key
-		if arrival.source != nil && arrival.source.Cluster.ID == current.Cluster.ID {
+		isReuse := arrival.source != nil && arrival.source.Cluster.ID == current.Cluster.ID
+		if isReuse {
 			arrival.isRepetition = key.Revision == 1
 		}
 		isRecovery := !awaitsHistory && arrival.isRecovery(current.Cluster.ID)
@@ -82,7 +83,9 @@ func (a *Admin) planStockArrivals(
 		}
 		next.copyStopHeight(current, key, arrival.source.StopHeights[key.ID()])
 		root := arrival.source.StockRoots[key.ChainID]
-		if floor := current.ClaimFloors[key.ID()]; isRecovery && needsResetStatement(key, floor, root) {
+		// The root may lack a hash, or be one that other keys have stored since the removal.
+		isFormerChain := isReuse && current.Keys[key.ID()].Removed && root.Height > 0
+		if floor := current.ClaimFloors[key.ID()]; isFormerChain || isRecovery && needsResetStatement(key, floor, root) {
 			next.ClaimFloors[key.ID()] = lease.ClaimFloor{
 				Revision: floor.Revision + 1, IsPending: true, Height: max(floor.Height, next.ClaimFloors[key.ID()].Height),
 			}

@@ -75,6 +75,23 @@ func TestOnlyStatementEndsPendingFloorOfRecovery(t *testing.T) {
 	require.False(t, getFloor().IsPending)
 }
 
+func TestReuseForFormerChainNeedsStatement(t *testing.T) {
+	t.Parallel()
+	lost, target := startTestCluster(t), startTestCluster(t)
+	key := lost.generateKey("former")
+	lost.recordChain(key, 10, chain.Hash{})
+	reuseKey := func(c *testCluster, name, source, chainID string) lease.ClaimFloor {
+		keys, err := c.admin.ReuseKeys(t.Context(), []KeySpec{{Name: name, ChainID: chainID, Stock: true}}, []string{source})
+		require.NoError(t, err)
+		return c.admin.GetRegistry().ClaimFloors[keys[0].ID()]
+	}
+	require.False(t, reuseKey(lost, "second", "former", "demo-2").IsPending)
+	lost.stopReplicas(testReplicaNames...)
+	_, err := PrepareRecovery(t.Context(), lost.admin, target.admin, MigrateOptions{Keys: []string{"second"}})
+	require.NoError(t, err)
+	require.True(t, reuseKey(target, "former", "second", testChainID).IsPending)
+}
+
 func TestRecoveredKeyCannotLaunchOnLostLogs(t *testing.T) {
 	t.Parallel()
 	lost, target := initTestCluster(t), startTestCluster(t)
