@@ -313,6 +313,10 @@ All entries, by component:
 | [A repeated move replaced the target's stop height](bugs/stop-height-of-moved-key.md) | fixed |
 | [After a restart, an unused CometBFT key could not leave](bugs/unused-stock-key-cannot-leave.md) | fixed |
 | [A recovery from an older admin backup did not retire a stock key on the old replicas](bugs/recovery-from-older-backup.md) | fixed |
+| [Four recoveries skipped `--never-reset`](bugs/recovery-ends-pending-floor.md) | fixed |
+| [Repeating an import of 0.4.0 completed lost logs](bugs/repeated-import-of-earlier-release.md) | fixed |
+| [`key reuse` let a CometBFT key sign its former chain ID again](bugs/reuse-for-former-stock-chain.md) | fixed |
+| [The backups after a rolling upgrade named no block](bugs/upgrade-backup-names-no-block.md) | fixed |
 | [A recovery that is repeated in an RPC outage ends a stock key's lease (open)](bugs/repeated-recovery-ends-lease.md) | fixed by [stock-resume-needs-complete-logs](decisions/stock-resume-needs-complete-logs.md) |
 | [A replica that had missed a stock key's precommit prevoted against it](bugs/replica-misses-stock-lock.md) | fixed |
 | [A resume without logs ignored the lock of a precommit that an RPC showed](bugs/resume-ignores-shown-lock.md) | fixed |
@@ -664,4 +668,5 @@ All entries, by component:
 | [partition-settled could have a block in flight](bugs/settled-partition-has-block-in-flight.md) | fixed |
 | [A snapshot test stalled its own chain](bugs/snapshot-test-rejects-polka.md) | fixed |
 | [A snapshot test could miss its trigger](bugs/stalled-snapshot-test-misses-trigger.md) | fixed |
+| [The test of a late snapshot chunk closed its own link](bugs/late-chunk-test-closed-its-link.md) | fixed |
 | [Gossip and subscription tests failed on a saturated host](bugs/gossip-tests-on-wall-time.md) | code replaced by [mesh-switch](decisions/mesh-switch.md) |
