@@ -260,6 +260,7 @@ All entries, by component:
 | [Three key holders signed both votes of a split slot](bugs/three-holders-reverse-split.md) | **partly open** |
 | [The upgrade retired a returned stock key that had not signed since](bugs/upgrade-retires-idle-key.md) | **partly open** |
 | [Ending a retirement made intact logs incomplete](bugs/interrupted-migration-loses-complete-logs.md) | **partly open** |
+| [Repeating an import of 0.4.0 completed lost logs](bugs/repeated-import-of-earlier-release.md) | **partly open** |
 | [Claim floors were never applied](bugs/027-claim-floors.md) | fixed |
 | [A second export retired nothing](bugs/028-second-export.md) | fixed |
 | [A resume went ahead without some nodes' votes](bugs/029-resume-unread-votes.md) | fixed |
@@ -314,7 +315,6 @@ All entries, by component:
 | [After a restart, an unused CometBFT key could not leave](bugs/unused-stock-key-cannot-leave.md) | fixed |
 | [A recovery from an older admin backup did not retire a stock key on the old replicas](bugs/recovery-from-older-backup.md) | fixed |
 | [Four recoveries skipped `--never-reset`](bugs/recovery-ends-pending-floor.md) | fixed |
-| [Repeating an import of 0.4.0 completed lost logs](bugs/repeated-import-of-earlier-release.md) | fixed |
 | [`key reuse` let a CometBFT key sign its former chain ID again](bugs/reuse-for-former-stock-chain.md) | fixed |
 | [The backups after a rolling upgrade named no block](bugs/upgrade-backup-names-no-block.md) | fixed |
 | [A recovery that is repeated in an RPC outage ends a stock key's lease (open)](bugs/repeated-recovery-ends-lease.md) | fixed by [stock-resume-needs-complete-logs](decisions/stock-resume-needs-complete-logs.md) |
@@ -669,4 +669,5 @@ All entries, by component:
 | [A snapshot test stalled its own chain](bugs/snapshot-test-rejects-polka.md) | fixed |
 | [A snapshot test could miss its trigger](bugs/stalled-snapshot-test-misses-trigger.md) | fixed |
 | [The test of a late snapshot chunk closed its own link](bugs/late-chunk-test-closed-its-link.md) | fixed |
+| [A test stopped a copied replica before its log was complete](bugs/marker-test-stopped-too-early.md) | fixed |
 | [Gossip and subscription tests failed on a saturated host](bugs/gossip-tests-on-wall-time.md) | code replaced by [mesh-switch](decisions/mesh-switch.md) |
