@@ -107,6 +107,7 @@ func (e MemberVetoReceived) apply(k *KeyState) error {
 		return fmt.Errorf("veto of process %d at replica %d is not signed by the consensus key", e.Process, e.Index)
 	}
 	k.withdrawAnnouncement(e.Announcement)
+	k.mayBeVetoedBySource = true
 	return nil
 }
 

@@ -337,3 +337,13 @@ func TestAnnouncementNamesCurrentReplicaKey(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, replaceOwnMember(replaced))
 	require.Equal(t, []protocol.Announcement{ownAnnouncement}, f.ListAnnouncements())
 }
+
+func TestVetoOfTargetByCloneNeedsNoStatementAboutSource(t *testing.T) {
+	f, _ := newActiveTargetFixture(t)
+	f.applyEvent(f.newMemberVeto("validator-1", f.ListAnnouncements()[1]))
+	require.False(t, f.IsVetoedTarget(f.GetLatestGroup()), "that veto has evicted a peer")
+	f.applyEvent(safety.NodeCloneReported{})
+	require.False(t, f.IsVetoedTarget(f.GetLatestGroup()))
+	f.applyEvent(newConfirmation(ownCluster, 1))
+	require.True(t, f.describeLatest().Listed)
+}

@@ -158,7 +158,7 @@ func (k *KeyState) isListedProcessRunning() bool {
 
 func (k *KeyState) obeyVeto() {
 	const reason = "another process is running in this replica's place"
-	k.isVetoed = true
+	k.isVetoed, k.mayBeVetoedBySource = true, false
 	k.statements.deadClusterID, k.statements.deadTargetSequence, k.statements.isSourceDead = chain.Hash{}, 0, false
 	k.renewNonce()
 	k.save()

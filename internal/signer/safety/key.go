@@ -80,6 +80,8 @@ type KeyState struct {
 	minHeight int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.
 	nonce uint64
+	// mayBeVetoedBySource means that the last veto was of a kind that another cluster can give.
+	mayBeVetoedBySource bool
 	// vetoes has the MinSequence of each process that has vetoed nonce.
 	vetoes     map[uint64]uint64
 	statements statements

@@ -56,7 +56,7 @@ func (k *KeyState) setRenewedHeight(height int64) {
 
 // IsVetoedTarget reports whether the source of the group's handover may be what has vetoed this process.
 func (k *KeyState) IsVetoedTarget(group *Group) bool {
-	return k.isVetoed && k.GetHandoverPhase(group) == protocol.HandoverActive
+	return k.isVetoed && k.mayBeVetoedBySource && k.GetHandoverPhase(group) == protocol.HandoverActive
 }
 
 // confirmDeadSource requires a new halt proof, because the source may have signed until now.
