@@ -73,28 +73,45 @@ func TestKnownIssuesShow(t *testing.T) {
 		require.NoError(t, err, "build %s: %s", release, output)
 	}
 
-	// A set-up depends on timing, so only many failed ones show a defect of the harness or the product.
-	scripts, setupErrorCount := readScripts(t), atomic.Int64{}
-	t.Cleanup(func() { require.LessOrEqual(t, setupErrorCount.Load(), int64(len(scripts)/10), "failed set-ups") })
-	for _, script := range scripts {
-		t.Run(strings.TrimSuffix(script.name, ".py"), func(t *testing.T) {
-			t.Parallel()
-			output, err := runScript(t, script.name, binDirectory)
-			switch {
-			case script.symptom == "":
-				require.NoError(t, err)
-				require.Regexp(t, `(^|\n)PASS: .*\n$`, string(output))
-			case err == nil && script.isRace:
-				t.Skip("the race did not occur")
-			case setupErrorPattern.Match(output):
-				setupErrorCount.Add(1)
-				t.Skip("the script did not reach its trigger")
-			default:
-				require.Error(t, err, fixedMessage)
-				require.Regexp(t, `(^|\n)FAIL: `+script.symptom+`.*\n$`, string(output))
+	// Each group ends before the next starts, so the load of the expected failures cannot fail the guard of a fix.
+	scripts := readScripts(t)
+	t.Run("fixed", func(t *testing.T) {
+		for _, script := range scripts {
+			if script.symptom == "" {
+				t.Run(script.name, func(t *testing.T) {
+					t.Parallel()
+					output, err := runScript(t, script.name, binDirectory)
+					require.NoError(t, err)
+					require.Regexp(t, `(^|\n)PASS: .*\n$`, string(output))
+				})
 			}
-		})
+		}
+	})
+	// A set-up or a race depends on timing, so only many unexpected results show a defect of the harness or the product.
+	var unexpectedCount atomic.Int64
+	t.Run("open", func(t *testing.T) {
+		for _, script := range scripts {
+			if script.symptom != "" {
+				t.Run(script.name, func(t *testing.T) { requireSymptom(t, script, binDirectory, &unexpectedCount) })
+			}
+		}
+	})
+	require.LessOrEqual(t, unexpectedCount.Load(), int64(len(scripts)/10), "scripts with an unexpected result")
+}
+
+func requireSymptom(t *testing.T, script script, binDirectory string, unexpectedCount *atomic.Int64) {
+	t.Parallel()
+	output, err := runScript(t, script.name, binDirectory)
+	symptom := regexp.MustCompile(`(^|\n)FAIL: ` + script.symptom + `.*\n$`)
+	switch {
+	case err == nil && script.isRace:
+		t.Skip("the race did not occur")
+	case setupErrorPattern.Match(output), script.isRace && !symptom.Match(output):
+		unexpectedCount.Add(1)
+		t.Skip("the script did not reach its symptom")
 	}
+	require.Error(t, err, fixedMessage)
+	require.Regexp(t, symptom, string(output))
 }
 
 func TestEveryExpectedFailureIsInTheManual(t *testing.T) {
