@@ -9,3 +9,14 @@
 | An accepted transaction was lost when its node and holder were both restored | Four nodes were restored in turn during a halt, 5 s and 1.5 s apart, and the transfer committed | The two failures overlapped, which `test/known/pending_lost_in_joint_crash.py` shows |
 
 The first report recurred in 3 of 12 later seeds, on a busy host. In 5501, two replicas had been down. In 5507 and 5509, none had.
+
+## With backups of transactions
+
+Seeds 9001 to 9020 ran three at once on five cores, on three successive builds. None lost a transaction. These reports were not investigated:
+
+| Seed | Report |
+|---|---|
+| 9016 | `signer status` said "the chain is halted as planned" while its keys were in every commit. By reading, that happens for about a block when only a standby has reached its halt height, and `check-stop` then allows stopping both nodes |
+| 9009 | Keys missed three blocks just after a halt in which a node had restarted twice |
+| 9008 | A follower said `slow`, and not `halted`, 15 s after its last commit and 1.3 s after the paused nodes had resumed |
+| 9005, 9015 | A follower with a restored disk needed about 20 s to catch up |
