@@ -19,3 +19,10 @@ every transfer, and seemed to prove a bug in the migration.
 
 **Fix:** The test waits until a node of 0.3.0 has saved its transfers, and still kills it. It now also upgrades both builds of 0.4.0, which promise the write before
 the acceptance, with no such wait.
+
+**A second failure, in the new case:** In 2 of 15 runs on busy cores, the mesh build of 0.4.0 refused the set-up's first transfer, just after the archive had connected.
+That is a known bug of that release, and preceded the upgrade. The genesis now funds the senders.
+The test then passed 210 of 210 runs for each of the three releases and builds, with 21 networks at once on 28 cores.
+
+**The other failure in CI** (K21), of `TestAcceptedTransactionsExecuteOnceAfterASnapshot`, is attributed to [a catch-up that never overtook the chain](catch-up-slower-than-the-chain.md).
+With that fix and with backups, the test passed 200 of 200 runs beside the rest of the suite.

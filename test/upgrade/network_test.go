@@ -44,13 +44,17 @@ func parsePublicKey(t *testing.T, output string) (key chain.PublicKey) {
 	return key
 }
 
-func newNetwork(t *testing.T, release string) *network {
+// newNetwork adds accounts, each as ADDRESS=BALANCE, to the genesis.
+func newNetwork(t *testing.T, release string, accounts ...string) *network {
 	n := &network{Shell: newShell(t, release), t: t, release: release, kill: map[string]func(){}}
 	n.Export("OWNER", n.Run("haltsafe tx keygen --key-file owner.json"))
 	n.Export("CUSTOMER", n.Run("haltsafe tx keygen --key-file customer.json --unencrypted"))
 	n.Export("RPC", n.getRPCURL(0))
 	initializeCluster(n.Shell, "signer0", n.GetHost(0))
 	creation := "haltsafe genesis create genesis.json --chain-id upgrade-1 --account $OWNER=1000000000"
+	for _, account := range accounts {
+		creation += " --account " + account
+	}
 	for index := range validatorCount {
 		if index > 0 {
 			n.Run(fmt.Sprintf("haltsafe signer init --dir signer%d --replica a=%s:26680", index, n.GetHost(index)))

@@ -40,14 +40,17 @@ func TestPendingTransactionsCommitAfterAnUpgradeAtHaltHeight(t *testing.T) {
 
 func testPendingTransactionsCommitAfterAnUpgrade(t *testing.T, release string) {
 	const transferCount, amount = 5, 7
-	n := newNetwork(t, release)
-	n.startValidators()
-	n.startNode(archiveIndex)
-	n.waitUntilQueriesAnswer()
-	senders := make([]*client.Key, validatorCount)
+	// The genesis funds the senders, since the mesh of 0.4.0 can refuse a transfer while a peer connects.
+	senders, accounts := make([]*client.Key, validatorCount), make([]string, validatorCount)
 	for index := range senders {
 		senders[index] = client.GenerateKey()
-		n.Run(fmt.Sprintf("haltsafe tx transfer %v 1000000 --key-file owner.json --node $RPC", senders[index].Address()))
+		accounts[index] = fmt.Sprintf("%v=1000000", senders[index].Address())
+	}
+	n := newNetwork(t, release, accounts...)
+	n.startValidators()
+	n.startNode(archiveIndex)
+	for index := range validatorCount + 1 {
+		waitForHeight(t, n.getClient(index), 10)
 	}
 	var customer client.Address
 	require.NoError(t, customer.UnmarshalText([]byte(n.Run("echo $CUSTOMER"))))
