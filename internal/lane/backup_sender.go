@@ -23,6 +23,7 @@ const (
 // pendingRecord stays in its list for a while after its removal.
 type pendingRecord struct {
 	stream.Record
+	addedAt   time.Duration
 	isRemoved bool
 }
 
@@ -85,7 +86,7 @@ func (s *backupSender) removeRecord(key stream.Key) bool {
 	if !isFound {
 		return false
 	}
-	s.records[index] = pendingRecord{stream.Record{Key: key}, true}
+	s.records[index] = pendingRecord{Record: stream.Record{Key: key}, isRemoved: true}
 	for s.removedCount++; len(s.records) > 0 && s.records[0].isRemoved; s.removedCount-- {
 		s.records = s.records[1:]
 	}

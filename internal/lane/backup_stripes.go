@@ -70,7 +70,8 @@ func (b *Backups) AddRecord(record stream.Record) {
 		b.current, b.remainingBytes = b.selectSender(), targetSubmissionBytes/2
 	}
 	b.lastKey, b.remainingBytes = record.Key, b.remainingBytes-len(record.Transaction)
-	b.current.records, b.current.addedKey = append(b.current.records, pendingRecord{Record: record}), record.Key
+	b.current.records = append(b.current.records, pendingRecord{Record: record, addedAt: b.mesh.Now()})
+	b.current.addedKey = record.Key
 	b.current.unsentBytes += len(record.Transaction)
 	b.timer.FireWithin(submitPeriod)
 }
@@ -104,9 +105,10 @@ func (b *Backups) flushRecords() {
 // disk has.
 func (b *Backups) confirmRecords() {
 	lastKey := b.lastKey
+	b.unconfirmedSince = mesh.Never
 	for _, sender := range b.senders {
 		if key, isFound := sender.findPendingKey(sender.storedKey + 1); isFound {
-			lastKey = min(lastKey, key-1)
+			lastKey, b.unconfirmedSince = min(lastKey, key-1), min(b.unconfirmedSince, sender.listRecords(key)[0].addedAt)
 		}
 	}
 	if lastKey > b.confirmedKey {

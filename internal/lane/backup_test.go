@@ -88,6 +88,19 @@ func TestEachHolderIsInAnotherSiteAndHasEveryPredecessor(t *testing.T) {
 	}
 }
 
+func TestLateBackupRefusesEveryPrice(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4), hasBackups: true})
+	for _, node := range c.nodes {
+		node.isDiskHung = true
+	}
+	c.nodes[1].addRecords(1, 100)
+	c.Run(maxBackupDelay + submitPeriod)
+	require.ErrorIs(t, c.nodes[1].submitNew(testTransactionBytes, 1<<40).refusal, ErrBacklogFull)
+	c.nodes[0].isDiskHung, c.nodes[2].isDiskHung = false, false
+	c.nodes[1].waitForBackup(5*time.Second, 1)
+	require.NoError(t, c.nodes[1].submitNew(testTransactionBytes, 1).refusal)
+}
+
 func TestLostHolderIsReplacedWithoutANewRecord(t *testing.T) {
 	for _, isGuarded := range []bool{false, true} {
 		c := startChain(t, chainOptions{powers: listEqualPowers(4), hasBackups: true})

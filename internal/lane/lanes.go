@@ -30,7 +30,7 @@ type Lanes struct {
 // New returns a node's lanes, with a new incarnation of its stream. It registers mesh.ProtocolLanes.
 func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Transport) *Lanes {
 	table := &laneTable{
-		mesh: node, sites: newSiteTracker(node),
+		mesh: node, sites: newSiteTracker(node), unconfirmedSince: mesh.Never,
 		capacity:     capacity{laneCount: 1, concentration: 1, congestedRate: math.Inf(1)},
 		ignoredUntil: map[batch.LaneID]time.Duration{}, bannedUntil: map[chain.Address]time.Duration{},
 	}

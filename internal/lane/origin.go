@@ -20,9 +20,13 @@ const (
 	// maxSubmitPeriod bounds it in a slowdown. Each submission costs about five packets and two signature operations.
 	maxSubmitPeriod = 300 * time.Millisecond
 	// An origin refuses a transaction if those of its own that wait for a lane and pay as much or more would fill all
-	// lanes for maxBacklogDelay. It refuses any once maxBacklogBytes are in no complete entry.
+	// lanes for maxBacklogDelay. Entries leave in order, so it refuses any price once its incomplete ones have waited for
+	// maxOutboxDelay, or would fill all lanes for as long. In a halt, only maxBacklogBytes bounds them.
 	maxBacklogDelay = 500 * time.Millisecond
+	maxOutboxDelay  = 2 * time.Second
 	maxBacklogBytes = 32 << 20
+	// It also refuses any price while a record has waited for its backup for maxBackupDelay, as a new one would.
+	maxBackupDelay = 1500 * time.Millisecond
 	// An origin looks for lost entries after minAuditBlockCount blocks, and doubles that each time it finds some.
 	minAuditBlockCount = 8
 	maxAuditBlockCount = 128
@@ -42,6 +46,8 @@ type origin struct {
 	// The transactions after sealedSequence have unsealedBytes.
 	sealedSequence, acceptedSequence stream.Sequence
 	unsealedBytes                    int
+	// haltedAt is the last flush in a halt.
+	haltedAt time.Duration
 	// backlogPrice is the lowest that the backlog admitted at flushedAt.
 	flushedAt    time.Duration
 	backlogPrice Price
@@ -84,15 +90,36 @@ func (o *origin) isLanePending() bool {
 		(now < o.capacity.committedAt+maxCommitAge || o.sites.hasNewPeer())
 }
 
+// checkBacklog returns ErrBacklogFull if a further transaction would wait too long, whatever it pays.
+func (o *origin) checkBacklog() error {
+	now, byteCount, maxBytes := o.mesh.Now(), o.byteCount+o.unsealedBytes, maxBacklogBytes
+	var delay time.Duration
+	if !o.capacity.isHalted(now) {
+		maxBytes = min(maxBytes, int(o.capacity.rateLimit*maxOutboxDelay.Seconds()))
+		if o.byteCount >= minBulkBytes { // A few lost entries delay no other.
+			delay = now - max(o.entries[0].addedAt, o.haltedAt)
+		}
+	}
+	switch backupDelay := now - o.unconfirmedSince; {
+	case byteCount >= maxBytes:
+		return fmt.Errorf("%w for a lane: they have %d bytes, limit is %d", ErrBacklogFull, byteCount, maxBytes)
+	case delay > maxOutboxDelay:
+		return fmt.Errorf("%w for a lane: the oldest for %v, limit is %v", ErrBacklogFull, delay, maxOutboxDelay)
+	case backupDelay > maxBackupDelay:
+		return fmt.Errorf("%w for a backup: the oldest for %v, limit is %v", ErrBacklogFull, backupDelay, maxBackupDelay)
+	}
+	return nil
+}
+
 func (o *origin) getMinPrice() (Price, error) {
 	o.refreshAdmission()
-	switch backlogBytes := o.byteCount + o.unsealedBytes; {
+	switch err := o.checkBacklog(); {
 	case o.isCutOff && o.isLanePending():
 		return 0, ErrLanePending
 	case o.isCutOff:
 		return 0, ErrCutOff
-	case backlogBytes >= maxBacklogBytes:
-		return 0, fmt.Errorf("%w: they have %d bytes, limit is %d", ErrBacklogFull, backlogBytes, maxBacklogBytes)
+	case err != nil:
+		return 0, err
 	}
 	now := o.mesh.Now()
 	price, quotaPrice := max(o.lanePrice, o.backlogPrice), o.quota.computeMinPrice(o.capacity.rateLimit, now)
@@ -133,6 +160,9 @@ func (o *origin) flushEntries() {
 	}
 	o.addSealedEntries(o.stream.Seal(o.capacity.commit.Height), sequences)
 	o.onFlush()
+	if o.capacity.isHalted(o.mesh.Now()) {
+		o.haltedAt = o.mesh.Now()
+	}
 	candidates := o.listCandidates()
 	if o.expireSubmissions(len(candidates) == 0) {
 		candidates = o.listCandidates()

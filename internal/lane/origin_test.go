@@ -117,3 +117,22 @@ func TestIdleLanesStayOpenWithShortBlockIntervals(t *testing.T) {
 		}
 	}
 }
+
+func TestRisingPricesLeaveBoundedOutbox(t *testing.T) {
+	const capacityBytes = 300_000
+	c := startChain(t, chainOptions{powers: listEqualPowers(4), capacityBytes: capacityBytes})
+	var records []*record
+	for step := range 1000 { // Twice the capacity.
+		records = append(records, c.nodes[1].submitNew(capacityBytes/25, Price(1+step)))
+		c.Run(20 * time.Millisecond)
+	}
+	c.waitForCommits(time.Minute, records...)
+	for index, next := range records {
+		if delay := next.committedAt - next.submittedAt; next.refusal == nil && delay > 2*maxOutboxDelay {
+			t.Fatalf("transaction %d commits after %v, expected at most %v", index, delay, 2*maxOutboxDelay)
+		}
+	}
+	if count := countAdmitted(records); count < len(records)*2/5 {
+		t.Fatalf("%d of %d transactions are admitted, expected about half", count, len(records))
+	}
+}

@@ -36,6 +36,7 @@ type outgoingEntry struct {
 	Entry
 	price        Price
 	lastSequence stream.Sequence
+	addedAt      time.Duration
 	// lane is nil while the entry waits for one. digest is that of the submission until its reply, and then zero.
 	lane   *laneView
 	digest chain.Hash
@@ -77,7 +78,7 @@ type outbox struct {
 
 func (o *outbox) addEntry(entry *outgoingEntry) {
 	o.entries, o.byID[entry.ID] = append(o.entries, entry), entry
-	o.byteCount += len(entry.Encoded)
+	o.byteCount, entry.addedAt = o.byteCount+len(entry.Encoded), o.mesh.Now()
 }
 
 func (o *outbox) removeEntries() {

@@ -19,7 +19,7 @@ var ErrLanePending = fmt.Errorf("%w, but expects a lane soon", ErrCutOff)
 const maxLaneWait = 5 * time.Second
 
 // ErrBacklogFull refuses a transaction at any price.
-var ErrBacklogFull = errors.New("too many of the node's transactions wait for a lane")
+var ErrBacklogFull = errors.New("too many of the node's transactions wait")
 
 // CongestionError refuses a transaction because those that pay as much or more fill the lanes.
 type CongestionError struct{ Price, SufficientPrice Price }

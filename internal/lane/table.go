@@ -85,6 +85,8 @@ type laneTable struct {
 	bannedUntil  map[chain.Address]time.Duration
 	provenHeight int64
 	recoveredAt  time.Duration
+	// unconfirmedSince is when the node added its oldest record that lacks a backup, or mesh.Never.
+	unconfirmedSince time.Duration
 }
 
 func (t *laneTable) findView(lane batch.LaneID) *laneView {

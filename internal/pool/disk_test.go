@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,6 +33,22 @@ func TestAcceptanceWaitsForAnotherSite(t *testing.T) {
 	require.ErrorIs(t, node.Replicate(newCanceledContext(), nil), ErrNoBackup)
 	node.ledger.link.ConfirmBackups(2)
 	require.NoError(t, node.Replicate(t.Context(), nil))
+}
+
+func TestBackupSufficesOnceTheLanesAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, startTime := newLaneLink(Network{Post: func(event func()) { event() }}), time.Now()
+		link.service = &testLanes{}
+		link.ConfirmBackups(1)
+		require.NoError(t, link.waitForAcceptance(t.Context(), streamPosition{1, 1}))
+		require.InDelta(t, maxLaneDelay, time.Since(startTime), float64(cutOffCheckInterval))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		link.service = &testLanes{err: lane.ErrLanePending}
+		require.ErrorIs(t, link.waitForAcceptance(ctx, streamPosition{1, 2}), context.DeadlineExceeded)
+		require.NoError(t, link.waitForAcceptance(ctx, streamPosition{1, 1}))
+	})
 }
 
 func TestAcceptanceWaitsForTheOriginsDisk(t *testing.T) {
@@ -188,11 +205,10 @@ func TestReleasedFileOpensWholeAndInOrder(t *testing.T) {
 	}
 }
 
-func TestSubmissionWaitsForTheFirstLane(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := openNode(t, newOptions(&plainApplication{}))
-		node.useLanes(func(lanes *testLanes) { lanes.err = lane.ErrLanePending })
-		time.AfterFunc(time.Second, func() { node.useLanes(func(lanes *testLanes) { lanes.err = nil }) })
-		node.submitAll("early")
-	})
+func TestPendingLaneAdmitsNothing(t *testing.T) {
+	node, _ := openPlainNode(t)
+	node.useLanes(func(lanes *testLanes) { lanes.err = lane.ErrLanePending })
+	require.ErrorIs(t, node.submitText("early").Err, ErrLanePending)
+	node.useLanes(func(lanes *testLanes) { lanes.err = nil })
+	node.submitAll("early")
 }

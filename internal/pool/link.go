@@ -20,8 +20,8 @@ import (
 const (
 	// maxInboxBytes bounds the delivered batches that wait for the pool. Their origins submit again what is discarded.
 	maxInboxBytes = 64 << 20
-	// A wait for acceptance fails once none has advanced for acceptanceTimeout, or the node is cut off.
-	acceptanceTimeout   = 5 * time.Second
+	// An acceptance waits for the lanes for maxLaneDelay, which paces the client. Only the backup is necessary.
+	maxLaneDelay        = 1500 * time.Millisecond
 	cutOffCheckInterval = 200 * time.Millisecond
 )
 
@@ -202,7 +202,7 @@ func (l *laneLink) applyChanges() {
 	}
 }
 
-// getMinPrice returns the lowest price that the lanes admit, or why they admit none. It waits for a pending lane.
+// getMinPrice returns the lowest price that the lanes admit, or why they admit none.
 func (l *laneLink) getMinPrice(ctx context.Context) (lane.Price, error) {
 	var minPrice lane.Price
 	result := make(chan error, 1)
@@ -215,8 +215,8 @@ func (l *laneLink) getMinPrice(ctx context.Context) (lane.Price, error) {
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	case err := <-result:
-		if errors.Is(err, lane.ErrLanePending) && platform.Sleep(ctx, cutOffCheckInterval) {
-			return l.getMinPrice(ctx)
+		if errors.Is(err, lane.ErrLanePending) {
+			return 0, ErrLanePending
 		} else if errors.Is(err, lane.ErrCutOff) {
 			return 0, fmt.Errorf("%w that answer, or no lane; use another node", ErrNoPeers)
 		} else if err != nil {
@@ -259,46 +259,43 @@ func (l *laneLink) getLastPosition() streamPosition {
 	return streamPosition{l.lastSequence, l.lastKey}
 }
 
-// watchAcceptance returns nil if all up to position is accepted. Otherwise progress rises with what it still awaits.
-func (l *laneLink) watchAcceptance(position streamPosition) (changed <-chan struct{}, progress streamPosition) {
+// watchAcceptance returns nil if all up to position is accepted.
+func (l *laneLink) watchAcceptance(position streamPosition) (changed <-chan struct{}) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	progress = streamPosition{min(position.sequence, l.acceptedSequence), min(position.key, l.confirmedKey)}
-	if progress == position {
-		return nil, progress
+	if position.sequence <= l.acceptedSequence && position.key <= l.confirmedKey {
+		return nil
 	}
 	if l.accepted == nil {
 		l.accepted = make(chan struct{})
 	}
-	return l.accepted, progress
+	return l.accepted
 }
 
-// waitForAcceptance returns once the lanes have the transactions up to position, and another node's disk has them.
+// waitForAcceptance returns once another node's disk has the transactions up to position, and the lanes have them or
+// are late. It fails when ctx ends, or the node is cut off.
 func (l *laneLink) waitForAcceptance(ctx context.Context, position streamPosition) error {
-	var lastProgress streamPosition
-	cutOffTicker := time.NewTicker(cutOffCheckInterval)
-	defer cutOffTicker.Stop()
-	for progressTime := time.Now(); ; {
-		changed, progress := l.watchAcceptance(position)
-		switch {
-		case changed == nil:
+	ticker := time.NewTicker(cutOffCheckInterval)
+	defer ticker.Stop()
+	var err error
+	for startTime := time.Now(); ; {
+		if err != nil || time.Since(startTime) >= maxLaneDelay {
+			position.sequence = 0
+		}
+		changed := l.watchAcceptance(position)
+		if changed == nil {
 			return nil
-		case progress != lastProgress:
-			lastProgress, progressTime = progress, time.Now()
-			cutOffTicker.Reset(cutOffCheckInterval)
-		case time.Since(progressTime) > acceptanceTimeout:
-			return fmt.Errorf("%w within %v", ErrNoBackup, acceptanceTimeout)
+		} else if err != nil {
+			return fmt.Errorf("%w: %w", ErrNoBackup, err)
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ErrNoBackup, ctx.Err())
-		case <-cutOffTicker.C:
-			startTime := time.Now()
-			if _, err := l.getMinPrice(ctx); errors.Is(err, ErrNoPeers) {
-				return fmt.Errorf("%w: %w", ErrNoBackup, err)
+			err = ctx.Err()
+		case <-ticker.C:
+			if _, cause := l.getMinPrice(ctx); errors.Is(cause, ErrNoPeers) && !errors.Is(cause, ErrLanePending) {
+				err = cause
 			}
-			progressTime = progressTime.Add(time.Since(startTime)) // The wait for a lane has its own timeout.
 		}
 	}
 }

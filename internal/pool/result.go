@@ -2,6 +2,7 @@ package pool
 
 import (
 	"errors"
+	"fmt"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -25,6 +26,9 @@ var (
 	ErrSenderLimit      = errors.New("sender has too many pending transactions")
 	ErrBalanceCommitted = errors.New("pending transactions of the sender leave too little balance")
 )
+
+// ErrLanePending is ErrNoPeers while the node expects a lane soon, so that its client may wait.
+var ErrLanePending = fmt.Errorf("%w that answer, or no lane yet; retry, or use another node", ErrNoPeers)
 
 // Result is the outcome of one submission. Exactly one field is set.
 type Result struct {

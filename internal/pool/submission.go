@@ -9,7 +9,6 @@ import (
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/lane"
-	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const (
@@ -18,8 +17,8 @@ const (
 	// A request is admitted in parts that double from firstPartBytes, each at the current price. It therefore overfills
 	// the lanes by no more than they had room for.
 	firstPartBytes = 4 << 10
-	// writeTimeout bounds the wait for a disk that hangs.
-	writeTimeout = 10 * time.Second
+	// replicationTimeout bounds the wait for a disk or a holder that hangs.
+	replicationTimeout = 10 * time.Second
 )
 
 func repeatError(err error, count int) []Result { return slices.Repeat([]Result{{Err: err}}, count) }
@@ -45,6 +44,9 @@ func (p *Pool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result 
 }
 
 func (p *Pool) prepareAdmission(ctx context.Context) (minPrice lane.Price, err error) {
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
 	if minPrice, err = p.ledger.link.getMinPrice(ctx); err != nil {
 		return 0, err
 	}
@@ -74,15 +76,11 @@ func (p *Pool) Replicate(ctx context.Context, _ [][]byte) error {
 	if isSuspended {
 		return errSuspended
 	}
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
 	if err := p.ledger.link.waitForAcceptance(ctx, position); err != nil {
 		return err
 	}
-	return waitForCommit(ctx, commit)
-}
-
-func waitForCommit(ctx context.Context, commit *streamlog.Commit) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
 	if err := commit.Wait(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSaved, err)
 	}

@@ -16,8 +16,9 @@ import (
 
 const (
 	minCheckTimeout = 3 * time.Second
-	// checkGracePeriod lets a batch that has timed out return the results that it has.
-	checkGracePeriod = time.Second
+	// No check starts within checkGracePeriod of a request's deadline. That is for the last check, and for the backup of
+	// what has passed.
+	checkGracePeriod = 500 * time.Millisecond
 )
 
 var errCheckTimeout = jsonrpc.NewServerError("node is busy checking other transactions; retry or ask another node")
@@ -63,7 +64,7 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 
 func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
 	var result pool.Result
-	err := s.runCheck(call, func(ctx context.Context) {
+	err := s.runCheck(call, time.Now().Add(s.getCheckTimeout()), func(ctx context.Context) {
 		result = s.backend.Mempool.CheckTransaction(ctx, params.Transaction)
 	})
 	switch {
@@ -77,19 +78,21 @@ func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) 
 	return &coretypes.ResultCheckTx{ResponseCheckTx: *result.Response}, s.waitForAppliedBlocks(call)
 }
 
-// runCheck ends an external application's check, which waits for the recheck of the whole pool, at the commit timeout.
+func (s *Server) getCheckTimeout() time.Duration { return max(minCheckTimeout, s.getCommitTimeout()) }
+
+// runCheck returns by deadline, although an external application's check waits for the recheck of the whole pool.
 // A CheckTx cannot be canceled, so after an error check may still be running.
-func (s *Server) runCheck(call *jsonrpc.Call, check func(context.Context)) error {
+func (s *Server) runCheck(call *jsonrpc.Call, deadline time.Time, check func(context.Context)) error {
+	ctx, cancel := context.WithDeadline(call, deadline.Add(-checkGracePeriod))
+	defer cancel()
 	if s.blocks.interpreter != nil {
-		check(call)
+		check(ctx)
 		return nil
 	}
 	if err := acquireSlot(s.checkSlots); err != nil {
 		return err
 	}
-	timeout, done := max(minCheckTimeout, s.getCommitTimeout()), make(chan struct{})
-	ctx, cancel := context.WithTimeout(call, timeout)
-	defer cancel()
+	done := make(chan struct{})
 	go func() {
 		check(ctx)
 		<-s.checkSlots
@@ -99,9 +102,8 @@ func (s *Server) runCheck(call *jsonrpc.Call, check func(context.Context)) error
 		select {
 		case <-done:
 			return nil
-		case <-time.After(timeout + checkGracePeriod):
-			return jsonrpc.NewServerError("the application has not answered for %v; a submitted transaction may still "+
-				"commit", timeout)
+		case <-time.After(time.Until(deadline)):
+			return jsonrpc.NewServerError("the application has not answered in time; a submitted transaction may still commit")
 		}
 	})
 }

@@ -16,13 +16,20 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 )
 
-// haltCheckInterval is how often a client that waits for a commit checks for a halt.
-const haltCheckInterval = 250 * time.Millisecond
+const (
+	// defaultSubmitTimeout is the time from a submission's arrival to its answer, unless it waits for the commit.
+	defaultSubmitTimeout = 2500 * time.Millisecond
+	// laneCheckInterval is how often a submission looks for a lane that the node expects.
+	laneCheckInterval = 100 * time.Millisecond
+	// haltCheckInterval is how often a client that waits for a commit checks for a halt.
+	haltCheckInterval = 250 * time.Millisecond
+)
 
 var errDuplicateTransaction = errors.New(rpcclient.DuplicateText)
 
@@ -49,7 +56,29 @@ func (b *transactionBatch) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*[][]byte)(b))
 }
 
-// submitBatch returns once the admitted transactions would survive the failure of this node.
+// admitBatch waits without a worker while the node expects a lane.
+func (s *Server) admitBatch(call *jsonrpc.Call, deadline time.Time, transactions [][]byte) ([]pool.Result, error) {
+	var results []pool.Result
+	err := s.runCheck(call, deadline, func(ctx context.Context) {
+		results = s.backend.Mempool.SubmitBatch(ctx, transactions)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(results) == 0 || !errors.Is(results[0].Err, pool.ErrLanePending) ||
+		time.Until(deadline) < checkGracePeriod+2*laneCheckInterval {
+		return results, nil
+	}
+	if err := call.WaitInOrder(func() error {
+		platform.Sleep(call, laneCheckInterval)
+		return call.Err()
+	}); err != nil {
+		return nil, err
+	}
+	return s.admitBatch(call, deadline, transactions)
+}
+
+// submitBatch returns once the admitted transactions would survive the failure of this node, or at the call's deadline.
 func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]pool.Result, error) {
 	if s.readProgress().IsAtHaltHeight {
 		return nil, jsonrpc.NewServerError("%v, and accepts no transactions", s.checkLiveness())
@@ -57,8 +86,8 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]pool.
 	if err := s.checkFollowsChain(); err != nil {
 		return nil, err
 	}
-	var results []pool.Result
-	err := s.runCheck(call, func(ctx context.Context) { results = s.backend.Mempool.SubmitBatch(ctx, transactions) })
+	deadline := cmp.Or(call.AnswerDeadline, time.Now().Add(s.getCheckTimeout()))
+	results, err := s.admitBatch(call, deadline, transactions)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +100,9 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]pool.
 	if len(pending) == 0 {
 		return results, nil
 	}
-	if err := call.Wait(func() error { return s.backend.Mempool.Replicate(call, pending) }); err != nil {
+	ctx, cancel := context.WithDeadline(call, deadline)
+	defer cancel()
+	if err := call.Wait(func() error { return s.backend.Mempool.Replicate(ctx, pending) }); err != nil {
 		for index, result := range results {
 			if result.IsPending() {
 				results[index] = pool.Result{Err: fmt.Errorf("%w; the transaction may still commit", err)}
@@ -129,9 +160,9 @@ func isUnavailable(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-// describeUnavailability keeps the text of a write's timeout, since that transaction is pending and may commit.
+// describeUnavailability keeps the text of a timeout after the admission, since that transaction may still commit.
 func describeUnavailability(err error) error {
-	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, pool.ErrNotSaved) {
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, pool.ErrNotSaved) && !errors.Is(err, pool.ErrNoBackup) {
 		return errCheckTimeout
 	}
 	return jsonrpc.NewServerError("%v", err)

@@ -138,6 +138,7 @@ func startNodeOfChain(
 	}
 
 	config, registry := DefaultConfig(), prometheus.NewRegistry()
+	config.submitTimeout = time.Hour
 	for _, edit := range edits {
 		edit(&config)
 	}

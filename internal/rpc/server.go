@@ -85,6 +85,10 @@ func (s *Server) listMethods() map[string]jsonrpc.Method {
 		method.NeedsWebSocket = true
 		return method
 	}
+	limitDuration := func(method jsonrpc.Method) jsonrpc.Method {
+		method.Timeout = s.config.getSubmitTimeout()
+		return method
+	}
 	// status must answer during an overload, but its cost grows with the keys and validators.
 	status := jsonrpc.NewMethod(s.getStatus)
 	status.HasReservedWorker = true
@@ -110,8 +114,8 @@ func (s *Server) listMethods() map[string]jsonrpc.Method {
 		"check_tx":            requireCaughtUp(s, s.checkTransaction),
 		"unconfirmed_txs":     jsonrpc.NewMethod(s.listUnconfirmed),
 		"num_unconfirmed_txs": jsonrpc.NewMethod(s.countUnconfirmed),
-		"broadcast_tx_async":  jsonrpc.NewMethod(s.broadcastTransaction),
-		"broadcast_tx_sync":   jsonrpc.NewMethod(s.broadcastTransaction),
+		"broadcast_tx_async":  limitDuration(jsonrpc.NewMethod(s.broadcastTransaction)),
+		"broadcast_tx_sync":   limitDuration(jsonrpc.NewMethod(s.broadcastTransaction)),
 		"broadcast_tx_commit": jsonrpc.NewMethod(s.broadcastAndWait),
 		"broadcast_evidence":  jsonrpc.NewMethod(s.broadcastEvidence),
 		"abci_info":           requireCaughtUp(s, s.getApplicationInfo),
@@ -122,7 +126,7 @@ func (s *Server) listMethods() map[string]jsonrpc.Method {
 
 		"dump_consensus_state": jsonrpc.NewMethod(s.dumpConsensusState),
 
-		"broadcast_tx_batch": jsonrpc.NewMethod(s.broadcastBatch),
+		"broadcast_tx_batch": limitDuration(jsonrpc.NewMethod(s.broadcastBatch)),
 		"tx_status":          jsonrpc.NewMethod(s.getOutcome),
 		"compact_block":      jsonrpc.NewMethod(s.getCompactBlock),
 		"signing_history":    jsonrpc.NewMethod(s.getSigningHistory),

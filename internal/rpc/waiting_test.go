@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/haltsafe/haltsafe/client"
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/pool"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 )
@@ -25,6 +27,54 @@ func TestWaitForRecheckEndsAtTheCommitTimeout(t *testing.T) {
 	defer cancel()
 	_, err := node.comet.BroadcastTxCommit(ctx, []byte("a"))
 	require.ErrorContains(t, err, "-32000")
+}
+
+// unconfirmedMempool admits every transaction, and gets no backup.
+type unconfirmedMempool struct{ Mempool }
+
+func (unconfirmedMempool) SubmitBatch(context.Context, [][]byte) []pool.Result {
+	return []pool.Result{{Response: &abci.ResponseCheckTx{}}}
+}
+
+func (unconfirmedMempool) Replicate(ctx context.Context, _ [][]byte) error {
+	<-ctx.Done()
+	return fmt.Errorf("%w: %w", pool.ErrNoBackup, ctx.Err())
+}
+
+// lanelessMempool expects a lane in the next pendingCount calls.
+type lanelessMempool struct {
+	Mempool
+	pendingCount int
+}
+
+func (m *lanelessMempool) SubmitBatch(ctx context.Context, transactions [][]byte) []pool.Result {
+	if m.pendingCount--; m.pendingCount < 0 {
+		return m.Mempool.SubmitBatch(ctx, transactions)
+	}
+	return []pool.Result{{Err: pool.ErrLanePending}}
+}
+
+func TestSubmissionWaitsForTheFirstLane(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.server.backend.Mempool = &lanelessMempool{node.mempool, 3}
+	_, err := client.New(node.url).Broadcast(t.Context(), node.signTransfers(1)[0])
+	require.NoError(t, err)
+}
+
+func TestEveryWaitOfASubmissionEndsAtItsDeadline(t *testing.T) {
+	node := startTestNode(t, 1, func(config *Config) { config.submitTimeout = time.Second })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for text, mempool := range map[string]Mempool{
+		"may still commit": unconfirmedMempool{node.mempool}, "no lane yet": &lanelessMempool{node.mempool, 1000},
+	} {
+		node.server.backend.Mempool = mempool
+		_, err := node.comet.BroadcastTxSync(ctx, []byte("a"))
+		require.ErrorContains(t, err, text)
+		codes, err := node.client.BroadcastBatch(ctx, [][]byte{[]byte("a")})
+		require.NoError(t, err)
+		require.Equal(t, []uint32{rpcclient.CodeUnavailable}, codes)
+	}
 }
 
 // blockedApplication is an external one that is busy with a block.

@@ -14,6 +14,8 @@ import (
 const (
 	// maxQueueTime is how long a request may wait for the rate limit or a worker before it is refused.
 	maxQueueTime = 3 * time.Second
+	// maxParseQueueTime is that of a message whose method is not known yet. It is below every Method.Timeout.
+	maxParseQueueTime = 2 * time.Second
 	// transferTimeout bounds reading one request and writing one reply or event.
 	transferTimeout = 10 * time.Second
 	// smallMessageBytes is the size up to which a message is parsed without a worker and is not

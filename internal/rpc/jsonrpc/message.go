@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime/debug"
+	"time"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 )
@@ -72,10 +73,13 @@ type Call struct {
 	Connection *Connection
 	// AfterReply, if the handler sets it, runs once the reply is written to Connection.
 	AfterReply func()
+	// AnswerDeadline is zero unless the method has a Timeout. No wait for a worker exceeds it.
+	AnswerDeadline time.Time
 
-	server    *Server
-	hasWorker bool
-	memory    *reservation
+	receivedAt time.Time
+	server     *Server
+	hasWorker  bool
+	memory     *reservation
 	// reservedBytes is the part of memory that Reserve has taken.
 	reservedBytes int
 	// startNextMessage, if set, lets the connection's next message run.
@@ -105,10 +109,21 @@ func (c *Call) Wait(wait func() error) error {
 func (c *Call) WaitInOrder(wait func() error) error {
 	c.releaseWorker()
 	waitErr := wait()
-	// The request is already admitted and may have had effects, so no queue timeout applies.
-	err := c.server.acquireWorker(c)
-	c.hasWorker = err == nil
-	return cmp.Or(waitErr, err)
+	// The request is already admitted and may have had effects, so it is not refused. At its deadline, it finishes
+	// without a worker.
+	if c.hasWorker = c.acquireWorker(c) == nil; c.hasWorker {
+		return waitErr
+	}
+	return cmp.Or(waitErr, c.Err())
+}
+
+func (c *Call) acquireWorker(ctx context.Context) error {
+	if !c.AnswerDeadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, c.AnswerDeadline)
+		defer cancel()
+	}
+	return c.server.acquireWorker(ctx)
 }
 
 func (c *Call) releaseWorker() {
@@ -121,6 +136,8 @@ func (c *Call) releaseWorker() {
 // parseMessage splits a message into its requests.
 func (s *Server) parseMessage(ctx context.Context, message []byte) (requests []request, isBatch bool, err error) {
 	if len(message) > smallMessageBytes {
+		ctx, cancel := context.WithTimeout(ctx, maxParseQueueTime)
+		defer cancel()
 		if err := admitRequest(ctx, s.acquireWorker); err != nil {
 			return nil, false, err
 		}
@@ -169,6 +186,7 @@ type reply struct {
 // Each request's Call is a copy of template.
 func (s *Server) handleMessage(template Call, memory *reservation, message []byte) (reply, error) {
 	var answer reply
+	template.receivedAt = time.Now()
 	requests, isBatch, err := s.parseMessage(template.Context, message)
 	if err != nil {
 		return answer, err
@@ -184,6 +202,7 @@ func (s *Server) handleMessage(template Call, memory *reservation, message []byt
 		var err error
 		if index > 0 { // The transport has counted the first request.
 			err = s.waitForRateLimit(call)
+			call.receivedAt = time.Now()
 		}
 		if err == nil {
 			result, err = s.execute(call, memory, current.Method, func(target any) error {
@@ -215,6 +234,9 @@ func (s *Server) execute(
 	if !found || (method.NeedsWebSocket && call.Connection == nil) {
 		return nil, newMethodNotFoundError(name)
 	}
+	if method.Timeout > 0 {
+		call.AnswerDeadline = call.receivedAt.Add(method.Timeout)
+	}
 	switch {
 	case method.HasReservedWorker:
 		err := admitRequest(call, func(ctx context.Context) error { return s.reservedWorker.Acquire(ctx, 1) })
@@ -223,7 +245,7 @@ func (s *Server) execute(
 		}
 		defer s.reservedWorker.Release(1)
 	case !method.IsCheap:
-		if err := admitRequest(call, s.acquireWorker); err != nil {
+		if err := admitRequest(call, call.acquireWorker); err != nil {
 			return nil, err
 		}
 		call.hasWorker = true

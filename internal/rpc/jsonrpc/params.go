@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Method is a callable RPC method.
@@ -19,6 +20,8 @@ type Method struct {
 	HasReservedWorker bool
 	// NeedsWebSocket hides the method from HTTP clients.
 	NeedsWebSocket bool
+	// Timeout, unless zero, sets Call.AnswerDeadline. It starts at the request's arrival.
+	Timeout time.Duration
 
 	parameterNames []string
 	invoke         func(call *Call, decodeParams func(target any) error) (any, error)

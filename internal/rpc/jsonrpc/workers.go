@@ -30,10 +30,12 @@ func (s *Server) releaseWorker() {
 
 // admitRequest refuses a request for which acquire waits too long.
 func admitRequest(ctx context.Context, acquire func(context.Context) error) error {
+	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
 	defer cancel()
 	if acquire(ctx) != nil {
-		return NewServerError("server is overloaded: no worker was free for %v", maxQueueTime)
+		return NewServerError("server is overloaded: no worker was free for %v",
+			time.Since(startTime).Round(time.Second/2))
 	}
 	return nil
 }

@@ -61,12 +61,16 @@ type Commit struct {
 	err  error
 }
 
-// Wait returns nil once the write is durable.
+// Wait returns nil once the write is durable, even if ctx has ended.
 func (c *Commit) Wait(ctx context.Context) error {
 	select {
 	case <-c.done:
-		return c.err
 	case <-ctx.Done():
+	}
+	select {
+	case <-c.done:
+		return c.err
+	default:
 		return ctx.Err()
 	}
 }
