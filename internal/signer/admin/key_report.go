@@ -162,10 +162,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		}
 	}
 	report.Halted, report.MayBeIsolated = readHalt(unfenced)
-	// A replica that is behind the others may not know that the chain has resumed.
-	report.isStopPlanned = slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
-		return status.IsStopPlanned && (status.StopHeight > 0 || status.Height+1 >= chainHeight)
-	})
+	report.isStopPlanned = readPlannedStop(statuses, chainHeight)
 	// Halted nodes differ by at most one height.
 	report.MayBeIsolated = report.MayBeIsolated || report.Halted && !key.Stock && chainHeight > unfencedHeight+1
 	markLagLimit := int64(maxMarkLag)
@@ -223,6 +220,18 @@ func hasEveryKeyHolder(cluster registry.Cluster, statuses []*protocol.KeyStatus)
 		}
 	}
 	return true
+}
+
+// readPlannedStop merges IsStopPlanned. A replica that is behind the others may not know that the chain has resumed, and
+// one that lacks a connection may not know that a Haltsafe node still votes.
+func readPlannedStop(statuses []*protocol.KeyStatus, chainHeight int64) bool {
+	isCurrent := func(status *protocol.KeyStatus) bool { return status.Height+1 >= chainHeight }
+	hasRunningNode := slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		return isCurrent(status) && len(status.Nodes) > 0 && !status.IsStopPlanned && !status.ShowsHalt()
+	})
+	return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		return status.IsStopPlanned && (status.StopHeight > 0 || isCurrent(status) && !hasRunningNode)
+	})
 }
 
 // readHalt considers only the nodes near the highest height, since one that is cut off sees no block either.

@@ -112,6 +112,17 @@ func TestNativeKeyNeedsCurrentNodeToCountAsSigning(t *testing.T) {
 	require.Equal(t, VerdictUnknown, newStatus(contents, all).Verdict, "only one replica has the report of the halt")
 }
 
+func TestStopIsNotPlannedWhileNodeOfAnotherReplicaVotes(t *testing.T) {
+	contents, all := newHealthyCluster(1)
+	standbyReplica, primaryReplica := all[0].status.Keys[0], all[1].status.Keys[0]
+	standbyReplica.IsStopPlanned = true
+	primaryReplica.NodeCount, primaryReplica.Nodes = 1, []protocol.NodeProgress{{Height: primaryReplica.Height}}
+	require.Equal(t, PhaseSigning, newStatus(contents, all).Keys[0].Phase)
+
+	primaryReplica.NodeReportsHalt = new(true)
+	require.Equal(t, PhasePlannedStop, newStatus(contents, all).Keys[0].Phase)
+}
+
 func TestFailedWriteIsReportedUntilOneSucceeds(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)

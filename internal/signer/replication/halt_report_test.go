@@ -43,6 +43,29 @@ func TestShowHaltAfterEveryNodeHasRestarted(t *testing.T) {
 	require.False(t, getStatus(replica).ShowsHalt())
 }
 
+func TestStopIsPlannedOnlyOnceNoNodeMayVote(t *testing.T) {
+	for name, confirmStop := range map[string]func(primary, standby *testNode){
+		"primary stops too": func(primary, _ *testNode) { primary.sendReport(protocol.Report{IsAtHaltHeight: true}) },
+		"chain halts": func(_, standby *testNode) {
+			standby.sendReport(protocol.Report{IsAtHaltHeight: true, Halted: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world, _, replica := startRestarted(t)
+			primary, standby := connectNode(replica), connectNode(replica)
+			advanceChain(world, world.Chain.GetHeight()+1) // connectNode has reported a halt.
+			primary.sendReport(protocol.Report{})
+			standby.sendReport(protocol.Report{IsAtHaltHeight: true})
+			require.False(t, getStatus(replica).IsStopPlanned)
+
+			confirmStop(primary, standby)
+			require.True(t, getStatus(replica).IsStopPlanned)
+			connectNode(replica).sendReport(protocol.Report{}) // An upgraded node has no halt height.
+			require.True(t, getStatus(replica).IsStopPlanned)
+		})
+	}
+}
+
 func TestNodeIsCurrentOnlyAfterItHasShownWhetherChainIsLive(t *testing.T) {
 	world, cluster := startCluster(t, 1, testKey)
 	wallOrigin := world.Chain.Genesis.Time

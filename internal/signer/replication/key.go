@@ -49,8 +49,8 @@ type keyState struct {
 	primaryHeight int64
 	missed        []protocol.MissedBlocks
 	misses        missCounter
-	// plannedHeight is the one after the halt height at which a node has last stopped. It outlasts the node's restart.
-	plannedHeight int64
+	// plannedStop outlasts the restart of the node that has reported it.
+	plannedStop plannedStop
 	stockKeyState
 
 	// These say that the key is listed in the pending batch, in changedKeys and in its chain's parkedKeys.

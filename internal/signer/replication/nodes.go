@@ -35,7 +35,7 @@ type subscription struct {
 	node *chainNode
 	// height is that of the node's last request or report.
 	height int64
-	// progress restarts with each report of a halt.
+	// progress restarts with each report of a halt or of the halt height.
 	progress requestProgress
 }
 
@@ -197,18 +197,14 @@ func (r *Replica) handleNodeControl(node *subscription, verified *VerifiedFrame)
 		return nil
 	}
 	if report := control.Report; report != nil {
-		if report.IsAtHaltHeight {
-			key.plannedHeight = report.Height
-		} else if node.report != nil && node.report.IsAtHaltHeight {
-			// The chain has continued without the node.
-			key.plannedHeight = 0
-		}
+		wasAtHaltHeight := node.report != nil && node.report.IsAtHaltHeight
 		node.report, node.height, key.reportTime = report, report.Height, r.now
-		if node.reportsHalt() {
+		key.updatePlannedStop(report, wasAtHaltHeight)
+		if node.hasStopped() {
 			node.progress = requestProgress{}
-			if !report.MayBeIsolated {
-				key.haltHeight = report.Height
-			}
+		}
+		if node.reportsHalt() && !report.MayBeIsolated {
+			key.haltHeight = report.Height
 		}
 		key.chain.reportedHeight = max(key.chain.reportedHeight, report.Height)
 		key.relayedReport = nil

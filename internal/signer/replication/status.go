@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -169,16 +168,4 @@ func (k *keyState) getShownHeight() int64 {
 		k.getHeight(), k.GetClaims().EffectiveHeight, k.chain.GetProvenHeight(), k.chain.root.Height, k.chain.reportedHeight,
 		k.chain.certificates[protocol.KindCommit].Height+1,
 	)
-}
-
-// isStopPlanned is protocol.KeyStatus.IsStopPlanned. viewHeight is the last block of a stock chain, or zero.
-func (k *keyState) isStopPlanned(viewHeight int64) bool {
-	if !k.Stock {
-		return k.plannedHeight > 0 && k.getShownHeight() <= k.plannedHeight
-	}
-	mark, stop := k.GetHighWaterMark(), k.stopHeight
-	lastSlot := chain.Position{Height: stop.Height, Step: chain.StepPrecommit}
-	hasReached := viewHeight >= stop.Height || mark.Compare(lastSlot) >= 0
-	hasChainPassed := max(viewHeight, mark.Height-1) > stop.Height
-	return stop.Height > 0 && hasReached && (!stop.IsLifted || !hasChainPassed)
 }
