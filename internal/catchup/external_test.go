@@ -80,6 +80,7 @@ func TestCheckUnfinishedBlockAgainstResultsOfPeers(t *testing.T) {
 	application.InterruptBlock(t, node, source.CommitBlock(t, []byte{0}))
 	source.CommitBlock(t)
 
+	application.RestartProxy()
 	node = network.StartNode(t, options)
 	syncer, _ := connectEditingPeers(t, node, source, keepEvents)
 	require.ErrorContains(t, syncer.resolveMismatch(t.Context()), "restart the application")
@@ -91,7 +92,7 @@ func TestCheckUnfinishedBlockAgainstResultsOfPeers(t *testing.T) {
 	results, err := node.Store.LoadResults(2)
 	require.NoError(t, err)
 	require.Equal(t, []uint32{abci.CodeTypeOK}, execution.GetResultCodes(results))
-	require.Equal(t, "start1", results.Events[0].Type, "the events are the node's own")
+	require.Equal(t, "start2", results.Events[0].Type, "the events are the node's own")
 	require.EqualValues(t, 2, application.Height)
 }
 
@@ -122,6 +123,24 @@ func TestCheckLastBlockOfHaltAfterLossOfStore(t *testing.T) {
 		}
 		executiontest.RequireSameState(t, source.State(), node.State())
 	}
+}
+
+func TestCheckUnprovenLastBlockAfterLossOfStore(t *testing.T) {
+	t.Parallel()
+	network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
+	source := network.StartNode(t, executiontest.Options{WrapApplication: (&executiontest.CounterApplication{}).Replace})
+	options := executiontest.Options{WrapApplication: application.Replace}
+	node := network.StartNode(t, options)
+	require.NoError(t, node.ApplyBlock(t.Context(), source.CommitBlock(t)))
+	decision := source.CommitBlock(t, []byte{0})
+	application.InterruptBlock(t, node, decision)
+
+	node = network.StartNode(t, options)
+	syncer, _ := connectEditingPeers(t, node, source, keepEvents)
+	syncer.client.refreshPeers(t.Context())
+	require.NoError(t, syncer.followApplication(t.Context(), 1))
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))
+	require.ErrorIs(t, node.ApplyBlock(t.Context(), decision), execution.ErrRepetitionRejected)
 }
 
 func TestOfferSnapshotToApplicationBelowPrunedBlocks(t *testing.T) {

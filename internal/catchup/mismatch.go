@@ -177,7 +177,8 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 
 // adoptApplicationState moves the store to checkpoint. An external application may hold the next block uncommitted, and
 // the store has lost its record of that. Catch-up checks that block against its successor. If it has none, as in a
-// halt, it is replayed against proven results, unless there are none within resultsTimeout.
+// halt, it is replayed against proven results. If a peer has the block, but there are none within resultsTimeout, it
+// counts as unfinished.
 func (s *Syncer) adoptApplicationState(ctx context.Context, checkpoint store.Checkpoint) error {
 	height, deadline := checkpoint.State.Height+1, time.Now().Add(resultsTimeout)
 	mayBeUnfinished := !s.hasBuiltInApplication() && height <= s.config.HaltHeight
@@ -189,6 +190,12 @@ func (s *Syncer) adoptApplicationState(ctx context.Context, checkpoint store.Che
 			return err
 		}
 		s.client.refreshPeers(ctx)
+	}
+	if mayBeUnfinished && s.canFetchBlock(ctx, height) && !s.canFetchBlock(ctx, height+1) {
+		// Most such applications hold nothing, and executing the block twice would make them need a restart.
+		if err := s.config.Store.SaveStartedBlock(store.StartedBlock{Height: height, SeemsRestarted: true}); err != nil {
+			return err
+		}
 	}
 	return s.config.Executor.AdoptState(ctx, checkpoint)
 }
@@ -216,8 +223,8 @@ func (s *Syncer) finishBlock(ctx context.Context, height int64, hasTimedOut bool
 		return s.replacePrunedBlocks(ctx, height)
 	}
 	s.setProblem(fmt.Sprintf("no peer proves the results of block %d (%v)", height, err))
-	if hasTimedOut && after.State == nil {
-		return s.config.Executor.RepeatUnfinishedBlock(ctx)
+	if hasTimedOut || after.State != nil {
+		return s.config.Executor.RepeatUnfinishedBlock(ctx, after.State)
 	}
 	return nil
 }

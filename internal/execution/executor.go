@@ -98,8 +98,7 @@ type Executor struct {
 	failure          error
 	powerRange       powerRange
 	extensionAnswers extensionAnswers
-	// repeatedHeight, if not zero, is that of RepeatUnfinishedBlock.
-	repeatedHeight int64
+	unfinished       unfinishedBlock
 }
 
 // Open initializes a new chain, or replays the blocks that the application has not made durable. What it cannot

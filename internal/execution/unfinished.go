@@ -13,19 +13,18 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// An external application can outlive the node between FinalizeBlock and Commit. It then reports the previous height,
-// as a restarted one does, but a second FinalizeBlock may run on top of the uncommitted first. So the executor commits
-// a repeated execution only if the application is known to have restarted, if it matches known results, or as a last
-// resort if it passes checkRepetition. See journal/decisions/unfinished-block.md.
+// An external application can outlive the node's connection between FinalizeBlock and Commit. It then reports the
+// previous height, as a restarted one does, but a second FinalizeBlock may run on top of the uncommitted first. So the
+// executor commits a repeated execution only if it matches proven results or, where none exist, if it passes
+// checkRepetition. See journal/decisions/unfinished-block.md.
 
 // ErrUnfinishedBlock means that the store lacks the results of a block that the application may still hold uncommitted.
-var ErrUnfinishedBlock = errors.New("the node stopped during the next block, which the application may hold " +
-	"uncommitted; restart the application while the node runs, unless peers have that block")
+var ErrUnfinishedBlock = errors.New("the node stopped during the next block, which the application may hold uncommitted")
 
 const restartAdvice = "nothing was committed; restart the application, which may hold an uncommitted block from " +
 	"before the node's restart. If this error persists, " + resynchronizationAdvice
 
-// Process is implemented by an application that can outlive the node.
+// Process is implemented by an application that can outlive the node. Each method may describe a proxy instead.
 type Process interface {
 	// GetListenerID returns a value that changes when the application restarts, or an empty string.
 	GetListenerID() string
@@ -35,24 +34,34 @@ type Process interface {
 	HasExited(context.Context) bool
 }
 
+// unfinishedBlock is what an executor knows about the block that an earlier one has started.
+type unfinishedBlock struct {
+	store.StartedBlock
+	// isReleased is set by RepeatUnfinishedBlock, as is provenState.
+	isReleased  bool
+	provenState *chain.State
+}
+
 // finalizeNewBlock executes a block whose results the store lacks.
 func (e *Executor) finalizeNewBlock(
 	ctx context.Context, state *chain.State, decision Decision,
 ) (*abci.ResponseFinalizeBlock, error) {
-	isRepeated := state.Height+1 == e.repeatedHeight
+	started := store.StartedBlock{Height: state.Height + 1}
 	if process, isExternal := e.config.Application.(Process); isExternal {
-		started := store.StartedBlock{Height: state.Height + 1, ListenerID: process.GetListenerID(), IsRepeated: isRepeated}
+		started.ListenerID = process.GetListenerID()
 		if err := e.config.Store.SaveStartedBlock(started); err != nil {
 			return nil, err
 		}
 	}
 	response, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
-	switch {
+	switch isRepeated := started.Height == e.unfinished.Height; {
 	case err != nil:
+	case isRepeated && e.unfinished.provenState != nil:
+		err = checkResultingState(state, decision, response, e.unfinished.provenState)
 	case decision.NextHeader != nil:
 		err = checkExecution(response, decision.NextHeader.AppHash, decision.CertifiedCodes)
 	case isRepeated:
-		err = e.checkRepetition(ctx, state, decision, response)
+		err = e.checkRepetition(ctx, state, decision, response, started)
 	}
 	if errors.Is(err, ErrBlockRefused) {
 		// A restarted node must get the refusal again, since Cosmovisor waits for the status that follows it.
@@ -61,54 +70,49 @@ func (e *Executor) finalizeNewBlock(
 	return response, err
 }
 
-// checkRepetition executes the block once more. An application that keeps uncommitted state either refuses the
-// transactions that it has already executed, or applies them again and so changes its hash.
-func (e *Executor) checkRepetition(
-	ctx context.Context, state *chain.State, decision Decision, first *abci.ResponseFinalizeBlock,
-) error {
-	if slices.ContainsFunc(first.TxResults, (*abci.ExecTxResult).IsErr) {
-		return errors.New("a transaction has failed, possibly because it was executed before: " + restartAdvice)
-	}
-	second, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, nil)
-	if err != nil {
-		return err
-	}
-	return checkExecution(second, first.AppHash, GetResultCodes(first))
-}
-
-// RepeatUnfinishedBlock ends ErrUnfinishedBlock without known results, unless that has been tried before. The next
-// block must then pass checkRepetition.
-func (e *Executor) RepeatUnfinishedBlock(ctx context.Context) error {
+// RepeatUnfinishedBlock ends ErrUnfinishedBlock without the block's results. Its execution must lead to provenState. If
+// that is nil, it must pass checkRepetition, and the call does nothing if that check has just failed.
+func (e *Executor) RepeatUnfinishedBlock(ctx context.Context, provenState *chain.State) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	started, err := e.config.Store.LoadStartedBlock()
-	if err != nil || started.IsRepeated {
-		return err
+	if provenState == nil && e.unfinished.AwaitsRestart {
+		return nil
 	}
-	e.repeatedHeight = started.Height
+	e.unfinished.isReleased, e.unfinished.provenState = true, provenState
 	return e.runHandshake(ctx, true)
 }
 
 // checkUnfinishedBlock returns ErrUnfinishedBlock unless an application at appHeight may execute new blocks.
 func (e *Executor) checkUnfinishedBlock(appHeight int64) error {
 	process, isExternal := e.config.Application.(Process)
-	if !isExternal {
+	if !isExternal || e.unfinished.isReleased {
 		return nil
 	}
 	started, err := e.config.Store.LoadStartedBlock()
-	if err != nil || started.Height <= max(e.config.Store.Height(), e.repeatedHeight) {
+	if err != nil || started.Height <= e.config.Store.Height() {
 		return err
 	}
-	listenerID := process.GetListenerID()
-	hasNewListener := listenerID != "" && started.ListenerID != "" && listenerID != started.ListenerID
-	if appHeight+1 != started.Height || hasNewListener || process.HasStartedAfterNode() {
+	if appHeight+1 != started.Height {
 		return e.config.Store.SaveStartedBlock(store.StartedBlock{})
 	}
-	return ErrUnfinishedBlock
+	listenerID := process.GetListenerID()
+	started.SeemsRestarted = started.SeemsRestarted || process.HasStartedAfterNode() ||
+		listenerID != "" && started.ListenerID != "" && listenerID != started.ListenerID
+	awaitsRestart := !started.SeemsRestarted && (started.AwaitsRestart || e.unfinished.AwaitsRestart)
+	// The next start may follow a restart of the application that the node cannot see.
+	started.AwaitsRestart = false
+	if err := e.config.Store.SaveStartedBlock(started); err != nil {
+		return err
+	}
+	e.unfinished.StartedBlock, e.unfinished.AwaitsRestart = started, awaitsRestart
+	if started.SeemsRestarted {
+		return ErrUnfinishedBlock
+	}
+	return fmt.Errorf("%w; restart the application while the node runs, unless peers have that block", ErrUnfinishedBlock)
 }
 
-// RecordApplicationExit spares the next start an ErrUnfinishedBlock if the application has exited. It must follow the
-// executor's last use.
+// RecordApplicationExit tells the next start if the application has closed its connections inside a block. It must
+// follow the executor's last use.
 func (e *Executor) RecordApplicationExit(ctx context.Context) error {
 	process, isExternal := e.config.Application.(Process)
 	if !isExternal {
@@ -118,7 +122,18 @@ func (e *Executor) RecordApplicationExit(ctx context.Context) error {
 	if err != nil || started.Height <= e.config.Store.Height() || !process.HasExited(ctx) {
 		return err
 	}
-	return e.config.Store.SaveStartedBlock(store.StartedBlock{})
+	started.SeemsRestarted = true
+	return e.config.Store.SaveStartedBlock(started)
+}
+
+func checkResultingState(
+	state *chain.State, decision Decision, response *abci.ResponseFinalizeBlock, expected *chain.State,
+) error {
+	next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
+	if err == nil && !IsSameState(next, expected) {
+		err = errors.New("results differ from the committed ones: " + restartAdvice)
+	}
+	return err
 }
 
 // checkExecution compares response with the known outcome of its block. expectedCodes is nil if they are unknown.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,41 +32,81 @@ func interruptBlock(
 	return options, decision
 }
 
-func TestRepeatUnfinishedBlockOnlyIfItsExecutionIsUnaffected(t *testing.T) {
-	for name, test := range map[string]struct {
-		application   executiontest.CounterApplication
-		transactions  [][]byte
-		expectedError string
-	}{
-		"application discards it":  {executiontest.CounterApplication{DiscardsUncommitted: true}, [][]byte{{0}}, ""},
-		"transaction fails":        {executiontest.CounterApplication{}, [][]byte{{0}}, "a transaction has failed"},
-		"empty block counts twice": {executiontest.CounterApplication{BlockReward: 1}, nil, "application hash is"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			network, application := executiontest.NewNetwork(t, 0, 10), &test.application
-			options, decision := interruptBlock(t, network, application, test.transactions...)
-			node := network.StartNode(t, options)
-			require.ErrorIs(t, node.GetMismatch().Cause, execution.ErrUnfinishedBlock)
-			require.NoError(t, node.RepeatUnfinishedBlock(t.Context()))
-			if test.expectedError != "" {
-				require.ErrorContains(t, node.ApplyBlock(t.Context(), decision), test.expectedError)
-				require.EqualValues(t, 1, node.State().Height)
-				require.NoError(t, node.Close())
-				node = network.StartNode(t, options)
-				require.NoError(t, node.RepeatUnfinishedBlock(t.Context()))
-				require.NotNil(t, node.GetMismatch(), "a second attempt could spoil a restarted application")
-				require.NoError(t, node.Close())
-				application.Restart()
-				node = network.StartNode(t, options)
-			}
-			require.Nil(t, node.GetMismatch())
-			require.NoError(t, node.ApplyBlock(t.Context(), decision))
-			results, err := node.Store.LoadResults(2)
-			require.NoError(t, err)
-			require.Equal(t, make([]uint32, len(test.transactions)), execution.GetResultCodes(results))
-			require.Equal(t, []byte{byte(len(test.transactions)), 2 * application.BlockReward}, results.AppHash)
-		})
+// attemptRepetition starts a node, and reports whether it commits decision without proven results.
+func attemptRepetition(
+	t *testing.T, network *executiontest.Network, options executiontest.Options, decision execution.Decision,
+) (isCommitted bool) {
+	node := network.StartNode(t, options)
+	require.ErrorIs(t, node.GetMismatch().Cause, execution.ErrUnfinishedBlock)
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))
+	require.Nil(t, node.GetMismatch())
+	err := node.ApplyBlock(t.Context(), decision)
+	require.NoError(t, node.Close())
+	if err == nil {
+		return true
 	}
+	require.ErrorIs(t, err, execution.ErrRepetitionRejected)
+	node = network.StartNode(t, options)
+	require.EqualValues(t, 1, node.State().Height)
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))
+	require.NotNil(t, node.GetMismatch(), "the start after a rejection waits")
+	require.NoError(t, node.Close())
+	return false
+}
+
+func TestCommitOnlyFirstExecutionOfUnfinishedBlock(t *testing.T) {
+	type application = executiontest.CounterApplication
+	// Each letter precedes a start of the node: a restart of the Application, the same Unseen, of the Proxy, or Nothing.
+	// Only the last start must commit.
+	restartByLetter := map[rune]func(*application){
+		'A': (*application).Restart, 'U': (*application).RestartBehindProxy, 'P': (*application).RestartProxy,
+		'N': func(*application) {},
+	}
+	for name, test := range map[string]struct {
+		application application
+		sequences   []byte
+		schedules   []string
+	}{
+		"discards":              {application{DiscardsUncommitted: true}, []byte{0}, []string{"N", "A"}},
+		"discards with failure": {application{DiscardsUncommitted: true}, []byte{0, 7}, []string{"NNA", "AA"}},
+		"keeps":                 {application{}, []byte{0}, []string{"A", "NNA", "PA", "PNA", "UU", "NUU", "UNUU"}},
+		"keeps with failure":    {application{BlockReward: 1}, []byte{0, 7}, []string{"AA", "AU", "PPPAA", "UU"}},
+		"succeeds only later":   {application{}, []byte{1, 0}, []string{"PAA", "NUU"}},
+		"rewards empty block":   {application{BlockReward: 1}, nil, []string{"A", "NNNA", "UU", "NUU"}},
+		"alternates":            {application{BlockReward: 128}, nil, []string{"NNNNA"}},
+	} {
+		for _, schedule := range test.schedules {
+			t.Run(name+"/"+schedule, func(t *testing.T) {
+				network, interrupted := executiontest.NewNetwork(t, 0, 10), test.application
+				options, decision := interruptBlock(t, network, &interrupted, slices.Collect(slices.Chunk(test.sequences, 1))...)
+				for index, letter := range schedule {
+					restartByLetter[letter](&interrupted)
+					require.Equal(t, index == len(schedule)-1, attemptRepetition(t, network, options, decision), "start %d", index)
+				}
+				reference := network.StartNode(t, executiontest.Options{WrapApplication: new(test.application).Replace})
+				reference.CommitBlock(t)
+				require.NoError(t, reference.ApplyBlock(t.Context(), decision))
+				executiontest.RequireSameState(t, reference.State(), network.StartNode(t, options).State())
+			})
+		}
+	}
+}
+
+func TestRepeatedBlockMustLeadToProvenState(t *testing.T) {
+	network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{BlockReward: 1}
+	source := network.StartNode(t, executiontest.Options{WrapApplication: new(*application).Replace})
+	source.CommitBlock(t)
+	options, decision := interruptBlock(t, network, application)
+	require.NoError(t, source.ApplyBlock(t.Context(), decision))
+	repeatBlock := func() error {
+		node := network.StartNode(t, options)
+		require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), source.State()))
+		return errors.Join(node.ApplyBlock(t.Context(), decision), node.Close())
+	}
+	application.RestartProxy()
+	require.ErrorContains(t, repeatBlock(), "restart the application")
+	application.RestartBehindProxy()
+	require.NoError(t, repeatBlock())
 }
 
 func TestCommitNoReplayOnUncommittedState(t *testing.T) {

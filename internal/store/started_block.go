@@ -21,12 +21,18 @@ type StartedBlock struct {
 	Height int64
 	// ListenerID identifies the socket on which the application listened, or is empty if that is unknown.
 	ListenerID string
-	// IsRepeated is set if the application may have held the block already.
-	IsRepeated bool
+	// SeemsRestarted is set if the application, or a proxy before it, has restarted since that request.
+	SeemsRestarted bool `json:",omitempty"`
+	// RejectedFingerprint identifies the results of the last attempt to repeat the block, if they were not committed.
+	RejectedFingerprint []byte `json:",omitempty"`
+	// IsFingerprintUnique means that the executions after that one gave other results, so only a restart reproduces it.
+	IsFingerprintUnique bool `json:",omitempty"`
+	// AwaitsRestart is set from that attempt until the node's next start.
+	AwaitsRestart bool `json:",omitempty"`
 }
 
 // SaveStartedBlock durably replaces the stored value. It runs for every block, so it overwrites the file with one sync.
-// An interrupted write may leave the zero value: the previous block is then finished, and the new one has not started.
+// The record fits one sector, so an interrupted write leaves the previous value.
 func (s *Store) SaveStartedBlock(started StartedBlock) error {
 	body, err := json.Marshal(started)
 	if err != nil {
@@ -34,7 +40,7 @@ func (s *Store) SaveStartedBlock(started StartedBlock) error {
 	}
 	return s.runWrite("save "+startedBlockName, func() (err error) {
 		if s.startedBlockFile == nil {
-			s.startedBlockFile, err = s.directory.fs.Create(s.directory.getPath(startedBlockName),
+			s.startedBlockFile, err = s.directory.fs.OpenReadWrite(s.directory.getPath(startedBlockName),
 				vfs.WriteCategoryUnspecified)
 			if err == nil {
 				err = durable.SyncDirectory(s.directory.fs, s.directory.path)

@@ -1,4 +1,3 @@
-# Expected failure (race): the chain stayed halted through two restarts
 """A node and its application crash during FinalizeBlock, and restart with the application first. The node cannot see that
 restart, since the proxy between them keeps running. CONTROL=1 restarts the proxy too.
 """
@@ -14,8 +13,7 @@ def check_resumption():
         if IS_CONTROL:
             chain.proxy.stop()
             chain.proxy.start()
-        chain.node.start()
-        if wait_until(lambda: chain.get_transaction_status() == "committed", 15):
+        if chain.start_until_outcome() == "committed":
             return True, "the chain resumed"
     print_log(Path("validator.log").read_text()[-1500:])
     return False, "the chain stayed halted through two restarts of node and application"

@@ -34,8 +34,17 @@ var _ execution.Process = (*CounterApplication)(nil)
 // Replace is a value for Options.WrapApplication.
 func (a *CounterApplication) Replace(*app.Application) abci.Application { return a }
 
-// Restart discards the uncommitted state.
-func (a *CounterApplication) Restart() { a.working, a.restartCount = a.committed, a.restartCount+1 }
+// Restart discards the uncommitted state, and changes the listener.
+func (a *CounterApplication) Restart() {
+	a.RestartBehindProxy()
+	a.RestartProxy()
+}
+
+// RestartBehindProxy only discards the uncommitted state.
+func (a *CounterApplication) RestartBehindProxy() { a.working = a.committed }
+
+// RestartProxy only changes the listener.
+func (a *CounterApplication) RestartProxy() { a.restartCount++ }
 
 // InterruptBlock closes node after the application has executed decision, and before the node has the response.
 func (a *CounterApplication) InterruptBlock(t testing.TB, node *Node, decision execution.Decision) {

@@ -6,6 +6,7 @@ import socket
 from harness.external import *
 
 TRANSACTION, WRONG_SEQUENCE_CODE = b"transfer", 32
+FINAL_STATUSES = ("committed", "failed")
 
 
 class Proxy:
@@ -66,6 +67,16 @@ class InterruptedChain:
         self.network.start_chain(3, 60)
         require_within(lambda: self.application.transactions or submit_texts(self.node, TRANSACTION.decode()) == [0], 30, "the acceptance")
         require_within(lambda: not self.node.is_running(), 30, "the node's exit")
+
+    def start_until_outcome(self):
+        """Start the node, and return the status of TRANSACTION once it is final, or None once the node has rejected its execution."""
+        def count_rejections():
+            return Path("validator.log").read_text().count("may have executed the block on uncommitted state")
+
+        rejection_count = count_rejections()
+        self.node.start()
+        wait_until(lambda: self.get_transaction_status() in FINAL_STATUSES or count_rejections() > rejection_count, 40)
+        return status if (status := self.get_transaction_status()) in FINAL_STATUSES else None
 
     def get_transaction_status(self):
         with contextlib.suppress(OSError):
