@@ -209,6 +209,7 @@ All entries, by component:
 | [Signer status disagreed with the nodes about a halt](bugs/signer-status-misreads-halt.md) | fixed |
 | [Signer status counted a key as signing for five heights of its outage](bugs/signer-status-trails-outage.md) | fixed |
 | [A spare key made the status critical after `signer replace`](bugs/spare-key-after-replacement.md) | fixed |
+| [One standby at its halt height made a planned stop](bugs/standby-at-halt-height.md) | fixed |
 | [The target of a live migration reported "not signing" for a block](bugs/status-after-live-migration.md) | fixed |
 | [A late reply made the signer status critical](bugs/status-compares-late-reply.md) | fixed |
 | [The signer status was ready in a halt after all nodes of a key had restarted](bugs/status-ready-after-nodes-restart.md) | fixed |
@@ -552,6 +553,7 @@ All entries, by component:
 | [Events that differed between nodes kept a chain halted](bugs/disputed-events-block-repair.md) | **partly open** |
 | [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |
 | [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | **partly open** |
+| [A proxy's restart passed for the application's](bugs/proxy-restart-in-block.md) | **partly open** |
 | [An archive with an empty store dropped its history](bugs/109-archive-loses-history.md) | fixed |
 | [A kill at the end of a snapshot restore deleted all blocks](bugs/110-interrupted-restore-drops-blocks.md) | fixed |
 | [False snapshot offers blocked catch-up](bugs/111-false-snapshots-block-catchup.md) | fixed |

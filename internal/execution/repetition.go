@@ -19,8 +19,8 @@ const probeCount = 2
 
 // ErrRepetitionRejected means that an execution of an unfinished block may have run on uncommitted state. The node must
 // start again, and then waits for proven results or a restart of the application.
-var ErrRepetitionRejected = errors.New("the application may have executed the block on uncommitted state; nothing was " +
-	"committed; restart the application")
+var ErrRepetitionRejected = errors.New("the application may have executed the block on uncommitted state; " +
+	"nothing was committed; restart the application")
 
 // checkRepetition judges response, an execution of an unfinished block whose results nobody proves. An application that
 // keeps uncommitted state either fails the transactions that it has already executed, or changes its hash again.

@@ -19,7 +19,8 @@ import (
 // checkRepetition. See journal/decisions/unfinished-block.md.
 
 // ErrUnfinishedBlock means that the store lacks the results of a block that the application may still hold uncommitted.
-var ErrUnfinishedBlock = errors.New("the node stopped during the next block, which the application may hold uncommitted")
+var ErrUnfinishedBlock = errors.New("the node stopped during the next block, which the application may hold " +
+	"uncommitted")
 
 const restartAdvice = "nothing was committed; restart the application, which may hold an uncommitted block from " +
 	"before the node's restart. If this error persists, " + resynchronizationAdvice

@@ -18,12 +18,7 @@ in some of 100 runs. An ordinary upgrade would then leave an unfinished block.
 
 **Cost:** An application can get a block that it refuses twice. A node with a deleted `data/` can start up to 3 s later in a halt.
 
-**What remains:**
-
-- If no third reports those results within 3 s, the block executes unchecked. Waiting longer would keep a halted chain from resuming after `data/` is deleted.
-- The restart of a proxy inside a block gave the same wrong results. Its closed connections and new socket equal those of a restarted application, and distrusting
-  them would make every crash of an application need an operator.
-- A validator that the chain needs, whose application restarts first and out of its sight, stays halted however often both restart in that order. Recording the
-  hash of the first execution when the second differs could prove a later restart; that is untried.
+**What remains:** If no peer has the block within 3 s, it executes unchecked. Treating every first block after a deleted `data/` as unfinished would make
+healthy applications need a restart. [A later fix](proxy-restart-in-block.md) covers a block that a peer has, and the restart of a proxy.
 
 **Tests:** `TestEraseStartedBlockOnlyAfterConfirmedRefusal` and `TestCheckLastBlockOfHaltAfterLossOfStore`.

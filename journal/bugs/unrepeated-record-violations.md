@@ -16,7 +16,7 @@ Seeds 9001 to 9020 ran three at once on five cores, on three successive builds. 
 
 | Seed | Report |
 |---|---|
-| 9016 | `signer status` said "the chain is halted as planned" while its keys were in every commit. By reading, that happens for about a block when only a standby has reached its halt height, and `check-stop` then allows stopping both nodes |
+| 9016 | `signer status` said "the chain is halted as planned" while its keys were in every commit. It is [reproduced and fixed](standby-at-halt-height.md) |
 | 9009 | Keys missed three blocks just after a halt in which a node had restarted twice |
 | 9008 | A follower said `slow`, and not `halted`, 15 s after its last commit and 1.3 s after the paused nodes had resumed |
 | 9005, 9015 | A follower with a restored disk needed about 20 s to catch up |

@@ -222,8 +222,8 @@ func hasEveryKeyHolder(cluster registry.Cluster, statuses []*protocol.KeyStatus)
 	return true
 }
 
-// readPlannedStop merges IsStopPlanned. A replica that is behind the others may not know that the chain has resumed, and
-// one that lacks a connection may not know that a Haltsafe node still votes.
+// readPlannedStop merges IsStopPlanned. A replica that is behind the others may not know that the chain has resumed,
+// and one that lacks a connection may not know that a Haltsafe node still votes.
 func readPlannedStop(statuses []*protocol.KeyStatus, chainHeight int64) bool {
 	isCurrent := func(status *protocol.KeyStatus) bool { return status.Height+1 >= chainHeight }
 	hasRunningNode := slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {

@@ -27,10 +27,12 @@ func (k *keyState) updatePlannedStop(report *protocol.Report, wasAtHaltHeight bo
 	k.plannedStop.isConfirmed = k.plannedStop.isConfirmed || k.hasVotingEnded()
 }
 
-// hasVotingEnded reports whether every node of the key has stopped, or one has seen the chain halt at the planned height.
+// hasVotingEnded reports whether every node has stopped, or one has seen the chain halt at the planned height.
 func (k *keyState) hasVotingEnded() bool {
 	mayVote := func(node *subscription) bool { return node.isNode && !node.hasStopped() }
-	confirmsHalt := func(node *subscription) bool { return node.reportsHalt() && node.report.Height == k.plannedStop.height }
+	confirmsHalt := func(node *subscription) bool {
+		return node.reportsHalt() && node.report.Height == k.plannedStop.height
+	}
 	return !slices.ContainsFunc(k.nodes, mayVote) || slices.ContainsFunc(k.nodes, confirmsHalt)
 }
 
