@@ -42,6 +42,9 @@ type Config struct {
 	RetainBlocks int64
 	// ExpectsPeers is set if the configuration names any peer.
 	ExpectsPeers bool
+	// HasRejectedRepetition is set if the process's previous executor has ended with ErrRepetitionRejected. This one then
+	// waits for proven results or a restart of the application.
+	HasRejectedRepetition bool
 	// Trusted applies to every block, whether consensus or catch-up supplies it.
 	Trusted TrustedBlock
 	// OnCommit, if set, is called once per applied block, in order, while the executor is locked.

@@ -18,7 +18,7 @@ import (
 const probeCount = 2
 
 // ErrRepetitionRejected means that an execution of an unfinished block may have run on uncommitted state. The node must
-// start again, and then waits for proven results or a restart of the application.
+// start again, with Config.HasRejectedRepetition.
 var ErrRepetitionRejected = errors.New("the application may have executed the block on uncommitted state; " +
 	"nothing was committed; restart the application")
 
@@ -34,7 +34,7 @@ func (e *Executor) checkRepetition(
 	if isReproduced && earlier.IsFingerprintUnique || earlier.SeemsRestarted && (isReproduced || !hasFailure) {
 		return nil
 	}
-	started.RejectedFingerprint, started.IsFingerprintUnique, started.AwaitsRestart = fingerprint, true, true
+	started.RejectedFingerprint, started.IsFingerprintUnique = fingerprint, true
 	for index := 0; index < probeCount && started.IsFingerprintUnique; index++ {
 		probe, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, nil)
 		if err != nil {

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,7 @@ func (e *Executor) finalizeNewBlock(
 func (e *Executor) RepeatUnfinishedBlock(ctx context.Context, provenState *chain.State) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if provenState == nil && e.unfinished.AwaitsRestart {
+	if provenState == nil && e.config.HasRejectedRepetition && !e.unfinished.SeemsRestarted {
 		return nil
 	}
 	e.unfinished.isReleased, e.unfinished.provenState = true, provenState
@@ -99,15 +100,8 @@ func (e *Executor) checkUnfinishedBlock(appHeight int64) error {
 	listenerID := process.GetListenerID()
 	started.SeemsRestarted = started.SeemsRestarted || process.HasStartedAfterNode() ||
 		listenerID != "" && started.ListenerID != "" && listenerID != started.ListenerID
-	awaitsRestart := !started.SeemsRestarted && (started.AwaitsRestart || e.unfinished.AwaitsRestart)
-	// The next start may follow a restart of the application that the node cannot see.
-	started.AwaitsRestart = false
-	if err := e.config.Store.SaveStartedBlock(started); err != nil {
-		return err
-	}
-	e.unfinished.StartedBlock, e.unfinished.AwaitsRestart = started, awaitsRestart
-	if started.SeemsRestarted {
-		return ErrUnfinishedBlock
+	if e.unfinished.StartedBlock = started; started.SeemsRestarted {
+		return cmp.Or(e.config.Store.SaveStartedBlock(started), ErrUnfinishedBlock)
 	}
 	return fmt.Errorf("%w; restart the application while the node runs, unless peers have that block", ErrUnfinishedBlock)
 }

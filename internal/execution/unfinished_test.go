@@ -46,6 +46,7 @@ func attemptRepetition(
 		return true
 	}
 	require.ErrorIs(t, err, execution.ErrRepetitionRejected)
+	options.HasRejectedRepetition = true
 	node = network.StartNode(t, options)
 	require.EqualValues(t, 1, node.State().Height)
 	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))

@@ -47,7 +47,7 @@ func (n *node) openExecutor(config execution.Config) error {
 		return err
 	}
 	config.GenesisHash, config.ReadGenesis = summary.Hash, readGenesis
-	config.ExpectsPeers = n.config.expectsPeers()
+	config.ExpectsPeers, config.HasRejectedRepetition = n.config.expectsPeers(), n.hasRejectedRepetition
 	config.Store, config.Application = n.store, n.application
 	config.RetainBlocks, config.Logger = n.config.Storage.RetainBlocks, n.env.Logger
 	if err := n.store.ResumeLog(); err != nil {

@@ -27,8 +27,6 @@ type StartedBlock struct {
 	RejectedFingerprint []byte `json:",omitempty"`
 	// IsFingerprintUnique means that the executions after that one gave other results, so only a restart reproduces it.
 	IsFingerprintUnique bool `json:",omitempty"`
-	// AwaitsRestart is set from that attempt until the node's next start.
-	AwaitsRestart bool `json:",omitempty"`
 }
 
 // SaveStartedBlock durably replaces the stored value. It runs for every block, so it overwrites the file with one sync.

@@ -40,6 +40,7 @@ application is ahead of its store waits 3 s for proven results. If a peer has th
 - *`ProcessProposal` as a reset.* It resets the SDK's block state, but `FinalizeBlock` has already written through to the root store.
 - *Committing if any transaction succeeded* would spare most second restarts. With sequences 1 and 0 in one block, the first succeeds only in the second execution, and the paid one fails.
 - *Keeping the first fingerprint through later attempts.* If it is of a second execution, the attempt after the one that follows a restart reproduces it.
+- *A flag on disk for that wait.* A stop just after the refusal made the wrong start wait, in 2 of 20 runs.
 - *One further execution.* A state that alternates then reproduces the fingerprint without a restart.
 - *A marker per run instead of per block* needs no sync, but then every crash is ambiguous.
 - *Stopping without proven results* was the first version. It is provable, but a crash of all nodes then halts a chain whose applications discard uncommitted state,

@@ -99,8 +99,9 @@ type Options struct {
 	OnCommit           func(*execution.Committed)
 	LockMempool        func() (unlock func())
 	// DeferInitChain leaves the InitChain of an external application to catch-up, as a node does.
-	DeferInitChain bool
-	ExpectsPeers   bool
+	DeferInitChain        bool
+	ExpectsPeers          bool
+	HasRejectedRepetition bool
 	// WrapApplication, if set, replaces the built-in application.
 	WrapApplication func(*app.Application) abci.Application
 }
@@ -141,7 +142,7 @@ func (n *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 		GenesisHash: genesisHash, ReadGenesis: func() (*chain.Genesis, error) { return n.Genesis, nil },
 		Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks,
 		OnCommit: options.OnCommit, LockMempool: options.LockMempool, Trusted: options.Trusted,
-		ExpectsPeers: options.ExpectsPeers,
+		ExpectsPeers: options.ExpectsPeers, HasRejectedRepetition: options.HasRejectedRepetition,
 	})
 	if err == nil && !options.DeferInitChain && node.GetMismatch() != nil {
 		err = node.RepeatHandshake(t.Context())
