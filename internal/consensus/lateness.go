@@ -5,6 +5,13 @@ import "time"
 // maxTimeoutExtension bounds what late proposals add to the propose timeout.
 const maxTimeoutExtension = time.Minute
 
+// heightState.blockDuration lengthens the wait for a proposal to at most maxInheritedSilence, and that for its block to
+// at most maxInheritedBlockTimeout. Those bound what consecutive proposers gain by sending slowly.
+const (
+	maxInheritedSilence      = 4 * time.Second
+	maxInheritedBlockTimeout = 10 * time.Second
+)
+
 // lateness extends the propose timeout of one height beyond maxTimeoutSteps. Only a proposer that is at work shows
 // that more time may help, so rounds with absent proposers add nothing.
 type lateness struct {
@@ -21,6 +28,16 @@ func (m *Machine) updateReachability(event Reachability) {
 	if !hadQuorum || presence.reachable == nil {
 		m.height.lateness = lateness{firstRound: m.round.number + 1}
 	}
+}
+
+// inheritBlockDuration returns heightState.blockDuration for the height after that of decided, which this node has just
+// applied. A block that was proposed before a halt ended shows nothing about the network.
+func (m *Machine) inheritBlockDuration(decided *trackedBlock) time.Duration {
+	duration := m.height.blockDuration / 2
+	if decided.proposedAt.isSet && decided.proposalRound >= m.height.lateness.firstRound {
+		duration = max(duration, m.now-decided.proposedAt.at)
+	}
+	return min(duration, maxInheritedBlockTimeout)
 }
 
 // observeArrival takes a proposal of round, or its valid block, that has just arrived or been built. buildDuration is

@@ -126,3 +126,58 @@ func TestAwaitTimedOutProposerAtNextHeightAfterSlowBuildNotice(t *testing.T) {
 	require.Equal(t, proposer, node.machine.getProposerAddress(0))
 	node.requireNoRequest()
 }
+
+// commitSlowBlock decides round 0 blockDuration after its proposal, with all precommits, and starts the next height.
+func (n *testNode) commitSlowBlock(blockDuration time.Duration) {
+	n.receiveProposal(0, blockX, noRound)
+	n.advanceClock(blockDuration)
+	n.commitHeight(0, 1, 2, 3)
+}
+
+// measureNilPrevoteDelay returns the time until the node prevotes nil in round 0.
+func (n *testNode) measureNilPrevoteDelay() time.Duration {
+	start := n.now
+	for findEffect[Sign](n) < 0 {
+		n.advanceClock(10 * time.Millisecond)
+	}
+	n.takeRequest(0, chain.StepPrevote, nilBlock)
+	return n.now - start
+}
+
+func TestNextHeightInheritsDurationOfSlowBlock(t *testing.T) {
+	// A proposer that has just voted gets two hedges more in round 0.
+	margin := 2 * timeouts.Hedge
+	for _, test := range []struct{ blockDuration, proposalTimeout, blockTimeout time.Duration }{
+		{3 * time.Second, 3*time.Second + margin, 4500 * time.Millisecond},
+		{time.Minute, maxInheritedSilence + margin, maxInheritedBlockTimeout},
+	} {
+		for _, hasProposal := range []bool{false, true} {
+			node := newTestNodeWithConfig(t, nonProposer, RolePrimary, 1000, 1000, 1000, 1)
+			node.commitSlowBlock(test.blockDuration)
+			expected := test.proposalTimeout
+			if hasProposal {
+				node.receiveProposal(0, blockY, noRound)
+				expected = test.blockTimeout
+			}
+			require.Equal(t, expected, node.measureNilPrevoteDelay(), "%+v, hasProposal=%v", test, hasProposal)
+		}
+	}
+}
+
+func TestInheritedBlockDurationHalvesWithEachFastBlock(t *testing.T) {
+	node := newTestNodeWithConfig(t, nonProposer, RolePrimary, 1000, 1000, 1000, 1)
+	node.commitSlowBlock(8 * time.Second)
+	for _, expected := range []time.Duration{4 * time.Second, 2 * time.Second, time.Second} {
+		node.commitSlowBlock(0)
+		require.Equal(t, expected, node.machine.height.blockDuration)
+	}
+}
+
+func TestBlockThatSpansHaltLengthensNoTimeout(t *testing.T) {
+	node := newLightTestNode(t)
+	node.commitSlowBlock(0)
+	node.receiveProposal(0, blockX, noRound)
+	node.handle(Reachability{Reachable: chain.Bitmap{0b1001}})
+	node.commitSlowBlock(time.Minute)
+	require.Zero(t, node.machine.height.blockDuration)
+}

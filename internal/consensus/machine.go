@@ -81,9 +81,12 @@ type heightState struct {
 	lastProposedAt      time.Duration
 	// refusedRoundCount counts the rounds in which others prevoted nil for a block that this node found timely.
 	refusedRoundCount int
-	schedule          schedule
-	presence          presence
-	lateness          lateness
+	// blockDuration is the time from the last block's proposal until this node had applied it, or half the value of the
+	// previous height if that is more. The proposer may lag behind this node by as much, and the next block may need it too.
+	blockDuration time.Duration
+	schedule      schedule
+	presence      presence
+	lateness      lateness
 }
 
 // roundState is reset when a round begins.

@@ -117,6 +117,7 @@ func (m *Machine) choosePrevote(key *ownKey, outlook outlook) (chain.BlockID, bo
 			if !m.usesShortTimeouts() {
 				deadline += m.getProposeTimeout()
 			}
+			deadline = max(deadline, block.proposedAt.at+min(m.height.blockDuration*3/2, maxInheritedBlockTimeout))
 		case !block.isValid:
 			return chain.BlockID{}, true
 		case (block.isTimely || block.polka != nil) && m.isAllowedByLock(key, block):

@@ -95,7 +95,9 @@ func (m *Machine) startHeight(event StartHeight) {
 		if finished.decision == nil {
 			m.recordDecision(event.LastCommit)
 		}
-		next.schedule.follow(finished.schedule, finished.blocks.get(event.LastCommit.Block).proposedAt)
+		decided := finished.blocks.get(event.LastCommit.Block)
+		next.schedule.follow(finished.schedule, decided.proposedAt)
+		next.blockDuration = m.inheritBlockDuration(decided)
 		next.presence = m.inheritPresence(event)
 		m.previous = finished.decision
 		m.previous.addLateVotes(event.LastCommit, m.now)
