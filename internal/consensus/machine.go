@@ -81,8 +81,8 @@ type heightState struct {
 	lastProposedAt      time.Duration
 	// refusedRoundCount counts the rounds in which others prevoted nil for a block that this node found timely.
 	refusedRoundCount int
-	// blockDuration is the time from the last block's proposal until this node had applied it, or half the value of the
-	// previous height if that is more. The proposer may lag behind this node by as much, and the next block may need it too.
+	// blockDuration is the time from the last block's proposal until this node had applied it, or half the previous
+	// value if that is more. The proposer may lag behind this node by as much, and the next block may take as long.
 	blockDuration time.Duration
 	schedule      schedule
 	presence      presence
