@@ -29,9 +29,11 @@ type threadAdapter struct {
 
 var processThreads threadAdapter
 
-// AdaptThreadCount gives a process with one thread a second one while it is busy, until ctx ends. It does not block.
+// AdaptThreadCount gives a process with one thread a second one while it is busy, until ctx ends, and makes the
+// runtime's monitor thread poll less. It does not block.
 func AdaptThreadCount(ctx context.Context) {
 	if runtime.GOMAXPROCS(0) == 1 {
+		relaxAllThreads()
 		processThreads.start(ctx, ReadCPUTime, runtime.GOMAXPROCS)
 	}
 }
@@ -51,6 +53,7 @@ func (a *threadAdapter) start(ctx context.Context, readCPUTime func() time.Durat
 	a.setThreadCount = setThreadCount
 	go func() {
 		for {
+			restoreTimerSlack() // A thread that waits for the runtime's timers soon runs this goroutine.
 			startTime, startCPUTime := time.Now(), readCPUTime()
 			if !Sleep(ctx, cpuSampleInterval) {
 				return

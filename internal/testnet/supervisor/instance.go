@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 // Instance is one run of a command.
@@ -40,7 +42,11 @@ func (c Command) startChildProcess(logFile *os.File) (Instance, error) {
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, c.Files
 	// The child dies with the supervisor, and its own process group keeps the terminal's signals from it.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	if err := command.Start(); err != nil {
+	start := command.Start
+	if c.HasRelaxedThreads {
+		start = func() error { return platform.StartWithRelaxedThreads(command.Start) }
+	}
+	if err := start(); err != nil {
 		return nil, fmt.Errorf("start %s %v: %w", c.Executable, c.Arguments, err)
 	}
 	return &childProcess{command: command}, nil
