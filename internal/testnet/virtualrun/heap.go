@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
@@ -32,21 +33,8 @@ func configureHeap(definition *scenario.Scenario) error {
 	if err := unix.Sysinfo(&system); err != nil {
 		return err
 	}
-	requestHugePages(min(debug.SetMemoryLimit(-1), int64(system.Totalram)*int64(system.Unit)/2))
-	debug.FreeOSMemory()
+	platform.RequestHugePages(min(debug.SetMemoryLimit(-1), int64(system.Totalram)*int64(system.Unit)/2))
 	return nil
-}
-
-// requestHugePages grows the heap by byteCount bytes of garbage. The advice stays on those addresses, which the
-// runtime reuses. Without it, a heap of many GiB misses the TLB on most accesses.
-func requestHugePages(byteCount int64) {
-	// The runtime touches only a block that overlaps used addresses, to zero it.
-	const blockBytes = 256 << 20
-	blocks := make([][]byte, byteCount/blockBytes)
-	for index := range blocks {
-		blocks[index] = make([]byte, blockBytes)
-		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE) // If the kernel has no huge pages, the run is only slower.
-	}
 }
 
 // minHeapGrowthPercent keeps the collector from running continuously when the live heap nears the memory limit.
