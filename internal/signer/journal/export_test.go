@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -64,6 +65,57 @@ func exportCopies(t *testing.T, offset int64, contents ...[]byte) (string, int64
 
 func exportContent(t *testing.T, content []byte, offset int64) (string, int64) {
 	return exportCopies(t, offset, content)
+}
+
+func TestRecoverUnflushedSignaturesAfterCrash(t *testing.T) {
+	config := Config{Replica: "a", Directory: t.TempDir(), MaxSize: 1 << 30, IsAudit: true}
+	crashed := Open(config, time.Now())
+	for height := range int64(4) {
+		crashed.AddSignature(time.Now(), signPrecommit(height+1, 1))
+		if height+1 == 2 { // These two entries share their content.
+			crashed.AddSignature(time.Now(), signPrecommit(2, 1))
+		}
+		require.NoError(t, crashed.WriteTail())
+		switch height + 1 {
+		case 1:
+			require.NoError(t, crashed.Flush())
+		case 3: // A second crash tears this line, before the recovered signatures are flushed.
+			content, err := os.ReadFile(crashed.getTailPath())
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(crashed.getTailPath(), content[:len(content)-9], 0o600))
+			crashed = Open(config, time.Now())
+		}
+	}
+	require.NoError(t, Open(config, time.Now()).Close())
+	require.NoError(t, Open(config, time.Now()).Close()) // It must recover nothing.
+
+	list, err := crashed.ReadSegments(Read{Replica: "a"})
+	require.NoError(t, err)
+	var signatures []Signature
+	for _, segment := range list.Segments {
+		result, err := crashed.ReadSegments(Read{Replica: "a", Name: segment.Name})
+		require.NoError(t, err)
+		lines, _ := exportContent(t, result.Content, 0)
+		for line := range strings.Lines(lines) {
+			var entry AuditEntry
+			require.NoError(t, json.Unmarshal([]byte(line), &entry))
+			signatures = append(signatures, entry.Signature.Signature)
+		}
+	}
+	expected := []Signature{signPrecommit(1, 1), signPrecommit(2, 1), signPrecommit(2, 1), signPrecommit(4, 1)}
+	require.Equal(t, expected, signatures)
+	require.Equal(t, GapCrash, list.Gaps[0].Cause)
+}
+
+func BenchmarkWriteTail(b *testing.B) {
+	audit, signature := Open(Config{Replica: "a", Directory: b.TempDir(), MaxSize: 1 << 30, IsAudit: true}, time.Now()),
+		signPrecommit(1, 1)
+	for b.Loop() {
+		for range 60 {
+			audit.queueTailEntry(time.Now(), signature)
+		}
+		require.NoError(b, audit.WriteTail())
+	}
 }
 
 func TestExportReadsDamagedBatchFromAnotherCopy(t *testing.T) {

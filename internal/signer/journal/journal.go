@@ -3,10 +3,13 @@ package journal
 import (
 	"compress/gzip"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -45,10 +48,14 @@ type Journal struct {
 	// pendingCounts is indexed by key.
 	pendingCounts map[string]int
 	signatures    pendingSignatures
-	overflow      overflow
-	flushedTime   time.Time
+	// unwritten are the pending signatures that the file tailName lacks. lastContent is that of the last one.
+	lastContent signedContent
+	unwritten   []tailEntry
+	tailSignal  platform.Signal
+	overflow    overflow
+	flushedTime time.Time
 
-	// flushMutex guards writer. It is taken before mutex.
+	// flushMutex guards writer and the file tailName. It is taken before mutex.
 	flushMutex sync.Mutex
 	writer     segmentWriter
 }
@@ -69,9 +76,11 @@ func Open(config Config, now time.Time) *Journal {
 	j := &Journal{
 		config: config, stores: map[string]*store{config.Replica: own}, writer: segmentWriter{store: own},
 		pendingIndexes: map[Event]int{}, pendingCounts: map[string]int{}, signatures: newPendingSignatures(),
+		tailSignal: platform.NewSignal(),
 	}
 	j.flushedTime = now.UTC()
 	j.writer.openFirstSegment(now, config)
+	j.recoverTail()
 	return j
 }
 
@@ -136,7 +145,7 @@ func (j *Journal) Flush() error {
 	records, dropped := j.pending, j.overflow
 	j.pending, j.overflow = nil, overflow{}
 	routes := j.signatures.routes
-	j.signatures = newPendingSignatures()
+	j.signatures, j.unwritten = newPendingSignatures(), nil
 	clear(j.pendingIndexes)
 	clear(j.pendingCounts)
 	j.mutex.Unlock()
@@ -150,6 +159,9 @@ func (j *Journal) Flush() error {
 	compressors[j.config.IsAudit].Put(compressor)
 	if err == nil {
 		err = j.writer.appendBatch(batch, records[0].Time)
+	}
+	if len(routes) > 0 {
+		_ = os.Truncate(j.getTailPath(), 0) // A failure can only repeat signatures.
 	}
 	if err != nil {
 		j.writer.abandonSegment()

@@ -88,12 +88,19 @@ func (g *signatureGroup) listSignatures(routes []route) ([]Signature, error) {
 	return signatures, nil
 }
 
-// AddSignature queues signature for the next Flush. It never waits for the disk.
+// AddSignature queues signature for the next WriteTail and Flush. It never waits for the disk.
 func (j *Journal) AddSignature(now time.Time, signature Signature) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if j.queueSignature(now, signature) {
+		j.queueTailEntry(now, signature)
+	}
+}
+
+// queueSignature requires mutex.
+func (j *Journal) queueSignature(now time.Time, signature Signature) (isAdmitted bool) {
 	if !j.admitEntry(signature.Key, now, j.signatures.count < maxPendingSignatureCount) {
-		return
+		return false
 	}
 	j.signatures.count++
 	content := signedContent{signature.ChainID, signature.Message}
@@ -110,4 +117,5 @@ func (j *Journal) AddSignature(now time.Time, signature Signature) {
 	group.RouteIndexes = append(group.RouteIndexes, j.signatures.getRouteIndex(used))
 	group.DelayMilliseconds = append(group.DelayMilliseconds, now.Sub(j.pending[index].Time).Milliseconds())
 	group.Signatures = append(group.Signatures, signature.Signature[:]...)
+	return true
 }

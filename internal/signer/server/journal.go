@@ -17,8 +17,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// journalFlushInterval bounds what a crash removes from the journal.
-const journalFlushInterval = 5 * time.Second
+const (
+	// journalFlushInterval bounds what a crash removes from the journal, and a power loss from the audit record.
+	journalFlushInterval = 5 * time.Second
+	// auditTailDelay bounds what a crash removes from the audit record. It lets the replies of one step go first.
+	auditTailDelay = 10 * time.Millisecond
+)
 
 // openJournal needs s.restoreEvidence.
 func (s *server) openJournal() {
@@ -89,10 +93,17 @@ func (q *flushQueue) waitForFlush(ctx context.Context) (isComplete bool) {
 func (s *server) runJournalWriter(ctx context.Context) {
 	ticker := time.NewTicker(journalFlushInterval)
 	defer ticker.Stop()
+	var tailTimeout <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-s.audit.GetTailSignal():
+			tailTimeout = time.After(auditTailDelay)
+			continue
+		case <-tailTimeout:
+			_ = s.audit.WriteTail() // The next flush has the same signatures, and reports a failure of the disk.
+			continue
 		case <-s.flushes.requested:
 		case <-ticker.C:
 			for id, key := range *s.keys.Load() {
