@@ -175,6 +175,9 @@ func New(options Options) (*Host, error) {
 	return host, nil
 }
 
+// IsPersistentPeer reports whether Options.PersistentPeers names id.
+func (h *Host) IsPersistentPeer(id ID) bool { return h.persistentPeers[id] }
+
 func (h *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
 	for _, address := range addresses {
 		if id, hostPort, _ := ParseAddress(address); id != h.id { // Config.Validate has parsed it.
