@@ -549,6 +549,7 @@ All entries, by component:
 |---|---|
 | [A node that was isolated at its start could not restore a snapshot](bugs/119-snapshot-after-init-chain.md) | **partly open** |
 | [A node served the unverified events of a single peer](bugs/single-holder-events.md) | **partly open** |
+| [Two peers without stake could forge events](bugs/events-counted-by-peer.md) | **partly open** |
 | [A block executed again on an application that had not restarted](bugs/block-executed-twice.md) | **partly open** |
 | [Events that differed between nodes kept a chain halted](bugs/disputed-events-block-repair.md) | **partly open** |
 | [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 func startFollower(
 	t testing.TB, node *executiontest.Node, edit func(*Config), sources ...*executiontest.Node,
 ) (*Syncer, []*p2p.Host) {
-	hosts := p2ptest.NewHosts(t, 1+len(sources))
+	hosts := p2ptest.NewHosts(t, 1+len(sources), p2ptest.ConnectAll)
+	slices.Reverse(hosts) // The sources are persistent peers of node.
 	config := newConfig(hosts[0], node)
 	if edit != nil {
 		edit(&config)

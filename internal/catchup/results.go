@@ -58,48 +58,73 @@ func (b *fetchedBlock) toEntry(results *abci.ResponseFinalizeBlock) store.Entry 
 	return store.Entry{Block: b.block, Encoded: b.encoded, Commit: b.commit, Results: results}
 }
 
-// confirmEvents sets the events of first, which no hash covers, to those that two peers and most of those asked
-// report. If all peers but one are known to lack them, they stay unconfirmed. So they do with errDisputedEvents.
+// eventTally describes the holders that report one hash of events.
+type eventTally struct {
+	weight int64
+	// texts are those of the last report.
+	texts []resultTexts
+}
+
+// selectEvents asks the holders of block in order of weight, until two agree that have over half the weight of those
+// asked. It then returns one's report with the other's texts. Otherwise confirmingTexts is nil, and selected is the
+// report of the heaviest holder, or first.
+func (s *Syncer) selectEvents(
+	ctx context.Context, block *chain.Block, first resultsReport,
+) (selected resultsReport, confirmingTexts []resultTexts, err error) {
+	deriver, isDeriver := s.config.Application.(fastpath.EventDeriver)
+	hasEvents := func(report resultsReport) bool {
+		return !report.lacksEvents && (!isDeriver || deriver.HasAllEvents(&block.Header, report.results))
+	}
+	holders, tallies := s.listEventHolders(block.Header.Height, first.peer), map[chain.Hash]eventTally{}
+	reportCount, failureCount, askedWeight := 0, 0, int64(0)
+	selected, selected.lacksEvents = first, !hasEvents(first)
+	for len(holders.remaining) > 0 && reportCount+failureCount < maxEventReports {
+		peer, weight := holders.takeNextHolder()
+		if askedWeight+weight == 0 {
+			break
+		}
+		report, err := first, error(nil)
+		if peer.ID != first.peer {
+			report, err = s.fetchResults(ctx, isPeer(peer.ID), block)
+		}
+		if errors.Is(err, errNoPeer) || err == nil && !hasEvents(report) {
+			continue
+		}
+		// A holder that fails may disagree.
+		if askedWeight += weight; err != nil {
+			failureCount++
+			continue
+		}
+		hash := chain.HashEvents(report.results.Events, report.results.TxResults)
+		tally, isRepeated := tallies[hash]
+		if isRepeated && tally.weight+weight > askedWeight/2 {
+			return report, tally.texts, nil
+		}
+		tallies[hash] = eventTally{tally.weight + weight, listResultTexts(report.results)}
+		if holders.hasReported[peer.Validator], reportCount = true, reportCount+1; reportCount == 1 {
+			selected = report
+		}
+	}
+	switch {
+	case reportCount > 1:
+		err = fmt.Errorf("%w for height %d", errDisputedEvents, block.Header.Height)
+	case failureCount > 0:
+		err = fmt.Errorf("a second peer fails to report the events of height %d: %w", block.Header.Height,
+			errUnconfirmedEvents)
+	}
+	return selected, nil, err
+}
+
+// confirmEvents sets the events of first, which no hash covers, to the result of selectEvents. Without a confirmation,
+// the error is nil if too few holders are connected.
 func (s *Syncer) confirmEvents(
 	ctx context.Context, block *chain.Block, first resultsReport,
 ) (status store.EventStatus, err error) {
-	header := &block.Header
-	deriver, isDeriver := s.config.Application.(fastpath.EventDeriver)
-	// The recorded height of a peer may be old.
-	remaining := peerFilter(func(peer *peerStatus) bool { return peer.base <= header.Height })
-	counts, totalCount, selected := map[chain.Hash]int{}, 0, first
-	// reportedTexts has the texts of the previous report with each hash.
-	reportedTexts, otherTexts := map[chain.Hash][]resultTexts{}, []resultTexts(nil)
-	for candidate := first; ; {
-		if !candidate.lacksEvents && (!isDeriver || deriver.HasAllEvents(header, candidate.results)) {
-			hash := chain.HashEvents(candidate.results.Events, candidate.results.TxResults)
-			counts[hash]++
-			totalCount++
-			if selected = candidate; counts[hash] > max(1, totalCount/2) {
-				otherTexts = reportedTexts[hash]
-				break
-			}
-			reportedTexts[hash] = listResultTexts(candidate.results)
-		}
-		remaining = remaining.without(candidate.peer)
-		if totalCount < maxEventReports {
-			if candidate, err = s.fetchResults(ctx, remaining, block); err == nil {
-				continue
-			}
-		}
-		switch {
-		case totalCount > 1:
-			err = fmt.Errorf("%w for height %d", errDisputedEvents, header.Height)
-		case errors.Is(err, errNoPeer):
-			err = nil
-		default:
-			return status, fmt.Errorf("a second peer fails to report the events of height %d: %w", header.Height,
-				errUnconfirmedEvents)
-		}
-		status.IsUnconfirmed = true
-		break
+	selected, otherTexts, err := s.selectEvents(ctx, block, first)
+	if errors.Is(err, errUnconfirmedEvents) {
+		return status, err
 	}
-	if totalCount > 0 {
+	if status.IsUnconfirmed = otherTexts == nil; !selected.lacksEvents {
 		status.Source = selected.peer[:]
 	}
 	first.results.Events = selected.results.Events

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,21 +41,27 @@ func hideFastPaths(builtIn *app.Application) abci.Application {
 	return struct{ abci.Application }{builtIn}
 }
 
-// connectEditingPeers returns a syncer that does not run, and prefers the peers in the order of edits.
+// connectEditingPeers returns a syncer that does not run, and prefers its persistent peers in the order of edits.
 func connectEditingPeers(t *testing.T, node, source *executiontest.Node, edits ...resultsEdit) (*Syncer, []*p2p.Host) {
-	hosts := p2ptest.NewHosts(t, 1+len(edits))
-	syncer := New(newConfig(hosts[0], node))
+	return startEditingPeers(t, p2ptest.NewHosts(t, 1+len(edits), p2ptest.ConnectAll), node, source, edits)
+}
+
+// startEditingPeers gives the last of hosts to node.
+func startEditingPeers(
+	t *testing.T, hosts []*p2p.Host, node, source *executiontest.Node, edits []resultsEdit,
+) (*Syncer, []*p2p.Host) {
+	syncer, peers := New(newConfig(hosts[len(edits)], node)), hosts[:len(edits)]
 	for index, edit := range edits {
-		startResultsServer(t, hosts[1+index], source, edit)
+		startResultsServer(t, peers[index], source, edit)
 	}
 	p2ptest.Start(t, hosts...)
-	for index, host := range hosts[1:] {
+	for index, host := range peers {
 		syncer.SetPeerHeight(host.ID(), source.State().Height)
 		for range 100 * index {
 			syncer.client.recordTimeout(host.ID())
 		}
 	}
-	return syncer, hosts[1:]
+	return syncer, peers
 }
 
 func startResultsServer(t *testing.T, host *p2p.Host, source *executiontest.Node, edit resultsEdit) {
@@ -107,6 +114,48 @@ func TestRepairOnlyWithConfirmedEvents(t *testing.T) {
 				require.ErrorContains(t, err, test.expectedError)
 				require.EqualValues(t, 20, node.Store.ListDamage()[0].LastHeight)
 			}
+		})
+	}
+}
+
+func TestWeighHoldersOfEventsByStake(t *testing.T) {
+	const unstaked = -1
+	// The validators have the powers 40, 30, 20 and less. The node fetches the block from the first peer.
+	for name, test := range map[string]struct {
+		forgers, honestHolders, failingHolders []int
+		isConfirmed                            bool
+	}{
+		"only peers without stake":         {forgers: []int{unstaked, unstaked}},
+		"one validator and a witness":      {[]int{unstaked, unstaked}, []int{2, unstaked}, nil, true},
+		"two small validators":             {[]int{3, 2}, []int{0, 1}, nil, true},
+		"two nodes of the largest":         {[]int{0, 0}, []int{1, 2}, nil, true},
+		"largest with an unstaked witness": {[]int{unstaked, 0}, []int{1, 2}, nil, true},
+		"larger holders fail":              {[]int{2, 3}, nil, []int{0, 1}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, source := newSource(t, executiontest.Options{})
+			indexes := slices.Concat(test.forgers, test.honestHolders, test.failingHolders, []int{unstaked})
+			hosts := p2ptest.NewHosts(t, len(indexes), func(index int, options *p2p.Options) {
+				if indexes[index] != unstaked {
+					p2ptest.Endorse(options, network.Keys[network.State.Validators.At(indexes[index]).PublicKey])
+				}
+			})
+			edits := slices.Concat(slices.Repeat([]resultsEdit{forgeEvents}, len(test.forgers)),
+				slices.Repeat([]resultsEdit{keepEvents}, len(test.honestHolders)),
+				slices.Repeat([]resultsEdit{refuseResults}, len(test.failingHolders)))
+			node := network.StartNode(t, executiontest.Options{WrapApplication: hideFastPaths})
+			syncer, peers := startEditingPeers(t, hosts, node, source, edits)
+			block, _, err := source.Store.LoadBlock(20)
+			require.NoError(t, err)
+			report, err := syncer.fetchResults(t.Context(), isPeer(peers[0].ID()), block)
+			require.NoError(t, err)
+			status, err := syncer.resolveEvents(t.Context(), block, report)
+			require.NoError(t, err)
+			require.Equal(t, test.isConfirmed, !status.IsUnconfirmed)
+			expected, err := source.Store.LoadResults(20)
+			require.NoError(t, err)
+			require.Equal(t, test.isConfirmed, expected.Events[0].String() == report.results.Events[0].String())
 		})
 	}
 }

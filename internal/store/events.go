@@ -11,7 +11,8 @@ import (
 )
 
 // ErrUnconfirmedEvents means that a block's events came from a peer, and that no hash or other peer has confirmed them.
-var ErrUnconfirmedEvents = errors.New("events are withheld until they are confirmed; connect two peers that hold them")
+var ErrUnconfirmedEvents = errors.New("events are withheld until they are confirmed; connect two peers that hold " +
+	"them, of which one is a validator or in p2p.persistent_peers")
 
 // EventStatus says how far the events of an Entry can be trusted. The zero value is for confirmed events.
 type EventStatus struct {

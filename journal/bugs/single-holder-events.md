@@ -14,7 +14,7 @@ also after a restart. Events are confirmed by the usual majority of at least two
 - Asking for every height every 2 s would flood peers, and asking only for the highest would let one disputed block hide the rest. The node asks for the highest and a random one, and continues downward while it succeeds.
 - A confirmation is written as a new repair. Deleting the old one could make a concurrent search miss a transaction, so it stays until pruning.
 
-**What remains:** Repairs by 0.3.0 or earlier recorded no source, and are still served. Two peers of one faulty operator confirm each other.
+**What remains:** Repairs by 0.3.0 or earlier recorded no source, and are still served. Two peers of one faulty operator confirmed each other, until holders were [weighed by stake](events-counted-by-peer.md).
 A result's `log`, `info` and `codespace` may differ between honest nodes, and are not compared.
 
 **Tests:** `TestWithholdEventsOfOneHolderUntilPeersConfirmThem`, `TestUnconfirmedCopyIsNoHolderOfEvents`, `TestReplayReplacesUnconfirmedEvents`,

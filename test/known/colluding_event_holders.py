@@ -1,6 +1,6 @@
 # Expected failure: the node serves the event type forged
-"""A node repairs its blocks from two followers without stake, whose applications emit the same false event. CONTROL=1 makes
-them honest.
+"""A node repairs its blocks from its only two peers, small validators whose applications emit the same false event. CONTROL=1
+makes them honest.
 """
 from harness.external import *
 
@@ -13,8 +13,8 @@ def read_event_type(node):
 
 
 def check_events():
-    network = create_network({"validator": 100})
-    holders = [network.add_node(name) for name in ("first", "second")]
+    network = create_network({"validator": 100, "first": 1, "second": 1})
+    holders = [network.nodes[name] for name in ("first", "second")]
     validator, node = network.nodes["validator"], network.add_node("follower")
     for honest in (validator, node):
         Application(honest)
