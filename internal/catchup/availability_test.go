@@ -3,8 +3,8 @@ package catchup
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 

@@ -27,7 +27,8 @@ type tailEntry struct {
 // queueTailEntry requires mutex.
 func (j *Journal) queueTailEntry(now time.Time, signature Signature) {
 	entry := tailEntry{nil, now.UnixNano(), route{signature.Key, signature.PublicKey, signature.Node}, signature.Signature}
-	if content := (signedContent{signature.ChainID, signature.Message}); len(j.unwritten) == 0 || content != j.lastContent {
+	content := signedContent{signature.ChainID, signature.Message}
+	if len(j.unwritten) == 0 || content != j.lastContent {
 		entry.Content, j.lastContent = new(content), content
 	}
 	if j.unwritten = append(j.unwritten, entry); len(j.unwritten) == 1 {
