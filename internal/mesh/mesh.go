@@ -24,6 +24,8 @@ type Mesh struct {
 	Random *rand.Rand
 	// IsWithheld is nil, except at a misbehaving node of a test network. Send gives it the first part of each message.
 	IsWithheld func(protocol ProtocolID, header []byte) bool
+	// HasUplinkDemand is set by a protocol whose data waits for its share of Self.UplinkRate. The driver clears it.
+	HasUplinkDemand bool
 	// BeforeFlush is nil, or adds messages to a packet that is about to leave.
 	BeforeFlush func(to *Peer)
 

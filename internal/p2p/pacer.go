@@ -122,6 +122,14 @@ func (h *Host) SetSchedulingDelay(delay time.Duration) {
 	h.pacer.estimator.schedulingDelay = delay
 }
 
+// SetUplinkDemand reports whether data has lately waited for its share of GetUplinkRate. Such a sender forms no backlog
+// here, so no burst would measure a faster link.
+func (h *Host) SetUplinkDemand(hasDemand bool) {
+	h.pacer.mutex.Lock()
+	defer h.pacer.mutex.Unlock()
+	h.pacer.estimator.hasDemand = hasDemand
+}
+
 // GetUplinkRate returns the estimated bytes per second that this node can send.
 func (h *Host) GetUplinkRate() float64 {
 	h.pacer.mutex.Lock()

@@ -29,7 +29,8 @@ const (
 	minSteadyRate   = 0.5e6
 	// drainShare of the delivered rate lets the queue drain.
 	drainShare = 0.95
-	// Without a queue, a steady load above usedShare of the estimate raises it by steadyIncrease in each tick.
+	// Without a queue, a steady load above usedShare of the estimate raises it by steadyIncrease in each tick. From
+	// initialBytesPerSecond on, it does so by rateIncrease, and only for a sender that has more.
 	usedShare      = 0.4
 	steadyIncrease = 1.01
 )
@@ -48,6 +49,8 @@ type rateEstimator struct {
 	firstArrivals map[ID]time.Duration
 	// deliveredRates are those of the last ticks, the latest first.
 	deliveredRates [6]float64
+	// hasDemand is the last value of SetUplinkDemand.
+	hasDemand bool
 }
 
 // pong is the answer to the ping of sentAt. arrivedAt is on the peer's clock, so the downlink does not affect it.
@@ -115,7 +118,7 @@ func (e *rateEstimator) recordPong(answer pong) {
 	}
 	*e = rateEstimator{
 		bytesPerSecond: min(maxBytesPerSecond, max(min(minBytesPerSecond, e.bytesPerSecond), estimate)), noise: e.noise,
-		schedulingDelay: e.schedulingDelay, deliveredRates: e.deliveredRates,
+		schedulingDelay: e.schedulingDelay, deliveredRates: e.deliveredRates, hasDemand: e.hasDemand,
 	}
 }
 
@@ -133,6 +136,8 @@ func (e *rateEstimator) recordSamples(samples []linkSample) {
 	case samples[len(samples)/4].queueDelay < saturationDelay+e.schedulingDelay:
 		if rate > usedShare*e.bytesPerSecond && e.bytesPerSecond < initialBytesPerSecond {
 			e.bytesPerSecond *= steadyIncrease
+		} else if rate > usedShare*e.bytesPerSecond && e.hasDemand {
+			e.bytesPerSecond = min(rateIncrease*e.bytesPerSecond, maxBytesPerSecond)
 		}
 	case rate > minSteadyRate:
 		e.bytesPerSecond = min(drainShare*rate, rateIncrease*e.bytesPerSecond, maxBytesPerSecond)

@@ -87,3 +87,21 @@ func TestFollowUplinkUnderSteadyLoad(t *testing.T) {
 	require.InEpsilon(t, 1.25e6, runTicks(60, 5e6, 1.25e6), 0.1)
 	require.Greater(t, runTicks(180, 5e6, 12.5e6), 5e6)
 }
+
+// The sender takes 60% of the estimate, so it never forms a backlog.
+func TestDemandRaisesUplinkRateUntilLinkIsFull(t *testing.T) {
+	runTicks := func(hasDemand bool, linkRate float64) (servedRate float64) {
+		estimator := rateEstimator{bytesPerSecond: initialBytesPerSecond, hasDemand: hasDemand}
+		for range 10 {
+			sample := linkSample{bytesPerSecond: 0.6 * estimator.bytesPerSecond}
+			if sample.bytesPerSecond > linkRate {
+				sample = linkSample{2 * saturationDelay, linkRate}
+			}
+			estimator.recordSamples([]linkSample{sample})
+		}
+		return 0.6 * estimator.bytesPerSecond
+	}
+	require.Equal(t, 0.6*initialBytesPerSecond, runTicks(false, 125e6))
+	require.Equal(t, 0.6*maxBytesPerSecond, runTicks(true, 125e6))
+	require.Less(t, runTicks(true, 11.5e6), 11.5e6)
+}

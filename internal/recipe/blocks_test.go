@@ -326,6 +326,7 @@ func TestBoundServiceToGreedyPeers(t *testing.T) {
 	}
 	c.waitForBlock(0, proposal, honest)
 	require.Less(t, float64(c.partCount*parts.PartBytes), 1.1*servedUplinkShare*uplinkRate*duration.Seconds())
+	require.True(t, server.Mesh.HasUplinkDemand)
 	require.LessOrEqual(t, server.loadCount, int(duration/minLoadInterval))
 	require.Len(t, server.blocks.peers[2].requests, maxBlockCount)
 }

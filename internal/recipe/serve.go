@@ -77,6 +77,7 @@ func (b *Blocks) serveRequests() {
 	b.servableAt = max(b.servableAt, now-serveBurst)
 	for idleCount := 0; idleCount < len(b.peers); idleCount++ {
 		if b.servableAt > now {
+			b.mesh.HasUplinkDemand = true
 			b.serveTimer.FireWithin(b.servableAt + serveBurst/2 - now)
 			return
 		}

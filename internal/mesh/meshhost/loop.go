@@ -183,6 +183,8 @@ func (l *Loop) sampleLoad() {
 	l.Mesh.Self.Load = min(max(cpuSeconds, float64(l.sentBytes)/l.Mesh.Self.UplinkRate)/seconds, 1)
 	l.Mesh.Self.Slowdown = l.slowdownMeter.updateSlowdown()
 	l.host.SetSchedulingDelay(l.Mesh.GetSchedulingDelay())
+	l.host.SetUplinkDemand(l.Mesh.HasUplinkDemand)
+	l.Mesh.HasUplinkDemand = false
 	l.sampledAt, l.sampledCPU, l.sentBytes = l.Mesh.Now(), cpuTime, 0
 }
 
