@@ -432,6 +432,7 @@ All entries, by component:
 | [A stranger filled a node's memory before genesis_time](bugs/packets-before-genesis-time.md) | fixed |
 | [One message of routes hung a node](bugs/routes-with-one-prefix.md) | fixed |
 | [A congested validator banned its honest sentry](bugs/slow-peer-is-banned.md) | fixed |
+| [A sentry served blocks at 6.9 MB/s on any link](bugs/serving-rate-never-rises.md) | fixed |
 | [With a stale address book, a node dialed its seed only after minutes](bugs/stale-address-book.md) | fixed |
 | [B93: one false parity chunk halts the chain](bugs/093-false-parity.md) | code replaced by [recipes](decisions/recipes.md) |
 | [B94: long statement paths get honest sentries banned](bugs/094-statement-paths.md) | code replaced by [statement-waves](decisions/statement-waves.md) |

@@ -1,4 +1,3 @@
-# Expected failure (race): block \d+ took over \d+ s
 """PrepareProposal fills blocks of 16 MiB, and four validators are behind one sentry. CONTROL=1 connects them directly."""
 from harness.external import *
 from harness.sentry import SentryNetwork
