@@ -34,6 +34,11 @@ const (
 	// blocks behind its peers it follows no lane, so that its link is free for whole blocks. It starts at maxJoinLag.
 	maxCatchUpLag = 15
 	maxJoinLag    = 3
+	// After joinDelay without a lane, a node whose downlink and core have room starts at maxIdleJoinLag. It is waiting
+	// for round trips, and could otherwise stay behind by as many blocks as one takes to fetch.
+	maxIdleJoinLag = 12
+	joinDelay      = 2 * time.Second
+	maxIdleLoad    = 0.5
 	// For recoveryPeriod after that, or thinPeriod with a full downlink, it opens a lane only if it knows no other. Its
 	// peers would all subscribe, which delays its votes, and its busy core would delay their clients.
 	recoveryPeriod = 20 * time.Second
@@ -85,6 +90,8 @@ type laneTable struct {
 	bannedUntil  map[chain.Address]time.Duration
 	provenHeight int64
 	recoveredAt  time.Duration
+	// followedAt is the last updatePause at which the node followed any lane, or zero.
+	followedAt time.Duration
 	// unconfirmedSince is when the node added its oldest record that lacks a backup, or mesh.Never.
 	unconfirmedSince time.Duration
 }
@@ -208,7 +215,14 @@ func (t *laneTable) ignoreLane(lane batch.LaneID, duration time.Duration) {
 
 func (t *laneTable) updatePause() {
 	blockCount := max(t.sites.estimatePeerHeight(), t.provenHeight) - t.capacity.commit.Height
-	t.sites.isPaused = blockCount > maxCatchUpLag || blockCount > maxJoinLag && len(t.views) == 0
+	joinLag := int64(maxJoinLag)
+	if len(t.views) > 0 {
+		t.followedAt = t.mesh.Now()
+	}
+	if t.mesh.Now() >= t.followedAt+joinDelay && t.mesh.Self.Load < maxIdleLoad && !t.mesh.IsDownlinkFull() {
+		joinLag = maxIdleJoinLag
+	}
+	t.sites.isPaused = blockCount > maxCatchUpLag || blockCount > joinLag && len(t.views) == 0
 	if t.sites.isPaused {
 		period := recoveryPeriod
 		if t.mesh.IsDownlinkFull() {
