@@ -16,9 +16,6 @@ const (
 	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
 	maxPipelineDepth = 16
 	maxPipelineBytes = 64 << 20
-	// assemblyDepth is the depth with hints: the block that executes, its successor, and one that is assembled meanwhile.
-	// More would compete with the lanes, whose queues have made the node fall behind.
-	assemblyDepth = 3
 	// While the next block is late, requests for later ones replace those that have arrived every refillInterval.
 	refillInterval = 100 * time.Millisecond
 	// The wait for the next header, which only saves signature checks, lasts as long as the block is old, within
@@ -62,13 +59,8 @@ func (p *blockPipeline) syncBlocks(ctx context.Context) error {
 func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	state := p.config.Executor.State()
 	height := state.Height + 1
-	p.fillPipeline(ctx, state)
-	if fetch := p.fetches[height]; fetch != nil {
-		refillContext, cancel := context.WithTimeout(ctx, refillInterval)
-		defer cancel()
-		if _, err := fetch.waitForValue(refillContext); err != nil && refillContext.Err() != nil {
-			return ctx.Err()
-		}
+	if !p.refillPipeline(ctx, state, height) {
+		return ctx.Err()
 	}
 	current, err := p.waitForBlock(ctx, state.ChainID, state.Validators, height)
 	if current == nil {
@@ -81,6 +73,9 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	blockAge := p.config.Now().Sub(current.block.Header.Time)
 	lookaheadContext, cancel := context.WithTimeout(ctx, min(max(blockAge, minLookaheadTimeout), maxLookaheadTimeout))
 	defer cancel()
+	for lookaheadContext.Err() == nil && !p.isFetched(height+1) {
+		p.refillPipeline(ctx, state, height+1)
+	}
 	if next, _ := p.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
 		decision.CatchingUp, decision.NextHeader = true, &next.block.Header
 		if execution.CheckResultCodes(current.resultCodes, &next.block.Header) {
@@ -116,16 +111,29 @@ func (p *blockPipeline) cancelFetches(maxHeight int64) {
 	}
 }
 
+// isFetched reports whether no fetch of height is running.
+func (p *blockPipeline) isFetched(height int64) bool {
+	return p.fetches[height] == nil || p.fetches[height].isDone()
+}
+
+// refillPipeline starts further fetches, waits up to refillInterval for that of height, and returns isFetched.
+func (p *blockPipeline) refillPipeline(ctx context.Context, state *chain.State, height int64) bool {
+	p.fillPipeline(ctx, state)
+	if fetch := p.fetches[height]; fetch != nil {
+		refillContext, cancel := context.WithTimeout(ctx, refillInterval)
+		defer cancel()
+		_, _ = fetch.waitForValue(refillContext) // waitForBlock handles a failure.
+	}
+	return p.isFetched(height)
+}
+
 func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
 	p.cancelFetches(state.Height)
 	p.client.probeNearestPeers(ctx, state.Height)
 	maxBlockBytes := int(state.Params.MaxBlockBytes)
 	depth := min(maxPipelineDepth, maxPipelineBytes/maxBlockBytes)
-	usesHints := p.config.Assembler != nil && p.config.Assembler.CanAssemble()
-	if usesHints {
-		depth = min(depth, assemblyDepth)
-	}
-	freeCount := p.getPipelineDepth(hasBlock(state.Height+1), maxBlockBytes)
+	followsLanes := p.config.Assembler != nil && p.config.Assembler.CanAssemble()
+	freeCount := p.getPipelineDepth(hasBlock(state.Height+1), maxBlockBytes) + int(p.hintCount.Load())
 	for _, fetch := range p.fetches {
 		if fetch.getValueIfReady() == nil {
 			freeCount--
@@ -136,10 +144,7 @@ func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
 		if isAllowed && p.fetches[height] == nil && p.peers.countPeers(hasBlock(height)) > 0 {
 			freeCount--
 			p.fetches[height] = startFuture(ctx, func(ctx context.Context) (*fetchedBlock, error) {
-				if usesHints {
-					return p.assembleBlock(ctx, state, height)
-				}
-				return p.fetchBlock(ctx, hasBlock(height), height)
+				return p.fetchBlockOrHint(ctx, height, followsLanes)
 			})
 		}
 	}
@@ -163,6 +168,9 @@ func (p *blockPipeline) waitForBlock(
 	fetched, err := fetch.waitForValue(ctx)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	}
+	if err == nil && fetched.signersHash == validators.Hash() {
+		fetched.isVerified = true
 	}
 	if err == nil && !fetched.isVerified && !p.verifyByDescendant(chainID, validators, fetched) {
 		if err = fetched.verifyCommit(chainID, validators); err != nil {

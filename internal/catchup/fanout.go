@@ -50,6 +50,13 @@ func (c *client) startRequest(ctx context.Context, peer p2p.ID, request *catchup
 // one is slow it asks the next, at doubling intervals, but still accepts a late reply. It returns errNoPeer only if
 // all such peers are known to lack the data.
 func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *catchuppb.Request) (*reply, error) {
+	return c.fetchWithRequests(ctx, filter, func(p2p.ID) *catchuppb.Request { return request })
+}
+
+// fetchWithRequests is fetchFromAny for a request that depends on the peer.
+func (c *client) fetchWithRequests(
+	ctx context.Context, filter peerFilter, getRequest func(p2p.ID) *catchuppb.Request,
+) (*reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var asked []p2p.ID
@@ -66,7 +73,7 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 			if len(candidates) > 1 {
 				isLate = c.scheduleEarlyHedge(ctx, candidates[0])
 			}
-			c.startRequest(ctx, candidates[0], request, outcomes)
+			c.startRequest(ctx, candidates[0], getRequest(candidates[0]), outcomes)
 			asked = append(asked, candidates[0])
 			delay = hedgeDelay
 		case len(errs) == len(asked) && c.peers.countPeers(filter.without(asked...)) > 0 &&

@@ -22,6 +22,8 @@ type fetchedBlock struct {
 	transactionHashes []chain.Hash
 	// isVerified is set once commit is known to be valid.
 	isVerified bool
+	// signersHash is that of a validator set which has signed commit, or zero.
+	signersHash chain.Hash
 }
 
 func (b *fetchedBlock) verifyCommit(chainID string, validators *chain.ValidatorSet) error {
@@ -43,43 +45,19 @@ func (s *Syncer) fetchBlock(ctx context.Context, filter peerFilter, height int64
 func (s *Syncer) fetchBlockWithVerifier(
 	ctx context.Context, filter peerFilter, height int64, verify commitVerifier,
 ) (*fetchedBlock, error) {
-	answer, err := s.requestBlock(ctx, filter, height, false)
+	answer, err := s.requestBlock(ctx, filter, height, func(p2p.ID) bool { return false })
 	if err != nil {
 		return nil, err
 	}
 	return s.acceptBlock(answer, height, verify)
 }
 
-// assembleBlock builds the block of height from a hint, and otherwise downloads it. The latest validators of state
-// must have signed the hint's block, so that no peer can make the node search for one that does not exist.
-func (s *Syncer) assembleBlock(ctx context.Context, state *chain.State, height int64) (*fetchedBlock, error) {
-	answer, err := s.requestBlock(ctx, hasBlock(height), height, true)
-	if err != nil {
-		return nil, err
-	}
-	if answer.Hint != nil {
-		validators := state.NextValidators
-		if height == state.Height+1 {
-			validators = state.Validators
-		}
-		answer.Block = nil
-		commit, err := chain.VoteGroupFromProto(answer.Commit)
-		if err == nil && validators.VerifyCommit(state.ChainID, height, commit) == nil {
-			answer.Block = s.config.Assembler.AssembleBlock(ctx, height, commit.Block, answer.Hint)
-		}
-		if ctx.Err() != nil || height <= s.getHeight() {
-			return nil, errUnverifiable
-		}
-		if answer.Block == nil {
-			return s.fetchBlock(ctx, hasBlock(height), height)
-		}
-	}
-	return s.acceptBlock(answer, height, s.newHeadVerifier(ctx, height))
-}
-
-func (s *Syncer) requestBlock(ctx context.Context, filter peerFilter, height int64, acceptsHint bool) (*reply, error) {
-	request := &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height, AcceptsHint: acceptsHint}
-	answer, err := s.client.fetchFromAny(ctx, filter, request)
+func (s *Syncer) requestBlock(
+	ctx context.Context, filter peerFilter, height int64, acceptsHint func(p2p.ID) bool,
+) (*reply, error) {
+	answer, err := s.client.fetchWithRequests(ctx, filter, func(peer p2p.ID) *catchuppb.Request {
+		return &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height, AcceptsHint: acceptsHint(peer)}
+	})
 	if err != nil {
 		s.config.Logger.Debug("block request failed", "height", height, "error", err)
 	}

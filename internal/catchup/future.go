@@ -33,12 +33,17 @@ func (f *future[Value]) waitForValue(ctx context.Context) (value Value, err erro
 
 // getValueIfReady returns the zero value unless f has succeeded. f may be nil.
 func (f *future[Value]) getValueIfReady() (value Value) {
-	if f != nil {
-		select {
-		case <-f.done:
-			return f.value
-		default:
-		}
+	if f != nil && f.isDone() {
+		return f.value
 	}
 	return value
+}
+
+func (f *future[Value]) isDone() bool {
+	select {
+	case <-f.done:
+		return true
+	default:
+		return false
+	}
 }

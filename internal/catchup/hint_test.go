@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
@@ -21,9 +22,10 @@ import (
 type storeAssembler struct {
 	source         *executiontest.Node
 	assembledCount atomic.Int64
+	lacksLanes     bool
 }
 
-func (*storeAssembler) CanAssemble() bool { return true }
+func (a *storeAssembler) CanAssemble() bool { return !a.lacksLanes }
 
 func (*storeAssembler) FindHint(height int64, id chain.BlockID) []byte {
 	if height <= 20 {
@@ -51,6 +53,24 @@ func TestSyncBlocksFromHintsOrElseWhole(t *testing.T) {
 	p2ptest.Start(t, hosts...)
 	waitForState(t, syncer, source, hosts[1])
 	require.GreaterOrEqual(t, assembler.assembledCount.Load(), int64(5))
+}
+
+func TestNodeWithoutLanesAcceptsHintsOnlyFromDistantPeer(t *testing.T) {
+	t.Parallel()
+	network, source := newSource(t, executiontest.Options{})
+	for roundTrip, usesHints := range map[time.Duration]bool{time.Millisecond: false, minDistantRoundTrip: true} {
+		hosts, assembler := p2ptest.NewHosts(t, 2), &storeAssembler{source: source, lacksLanes: true}
+		client, server := newConfig(hosts[0], network.StartNode(t, executiontest.Options{})), newConfig(hosts[1], source)
+		client.Assembler, server.Assembler = assembler, assembler
+		syncer := startSyncer(t, client)
+		syncer.peers.mutex.Lock()
+		syncer.peers.getRoundTrip = func(p2p.ID) time.Duration { return roundTrip }
+		syncer.peers.mutex.Unlock()
+		startSyncer(t, server)
+		p2ptest.Start(t, hosts...)
+		waitForState(t, syncer, source, hosts[1])
+		require.Equal(t, usesHints, assembler.assembledCount.Load() > 0, "round trip %v", roundTrip)
+	}
 }
 
 // overlapAssembler closes isReached once it assembles the block of height.

@@ -51,7 +51,7 @@ type Assembler interface {
 	FindHint(height int64, id chain.BlockID) []byte
 	// CanAssemble reports whether the node receives the transactions of new blocks.
 	CanAssemble() bool
-	// AssembleBlock returns the block's encoding, or nil after a timeout.
+	// AssembleBlock returns the block's encoding, or nil once no part of it arrives.
 	AssembleBlock(ctx context.Context, height int64, id chain.BlockID, hint []byte) []byte
 }
 
@@ -109,6 +109,8 @@ type Syncer struct {
 	hasSkippedBlocks       atomic.Bool
 	isCatchingUp           atomic.Bool
 	problem, repairProblem atomic.Value
+	// hintCount counts the fetches that have a hint, and so no outstanding request.
+	hintCount atomic.Int64
 	// backfillTime, of platform.ReadBootClock, is the earliest time at which skipped blocks are fetched.
 	backfillTime atomic.Int64
 	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.

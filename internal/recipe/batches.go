@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/lane/tree"
 )
 
 const (
@@ -44,11 +45,16 @@ type batchStore struct {
 	// queue is in order of arrival.
 	queue     []*retainedBatch
 	byteCount int
+	// resumedAt is the arrival of the first batch after tree.RetentionPeriod without one.
+	resumedAt time.Duration
 }
 
 func (s *batchStore) addBatch(added *retainedBatch) {
 	if len(added.transactions) == 0 || s.batchesByTag[added.tag] != nil {
 		return
+	}
+	if !s.hasBatchSince(added.addedAt - tree.RetentionPeriod) {
+		s.resumedAt = added.addedAt
 	}
 	added.byteCount = batchOverheadBytes
 	for _, transaction := range added.transactions {
@@ -61,6 +67,22 @@ func (s *batchStore) addBatch(added *retainedBatch) {
 
 func (s *batchStore) hasBatchSince(start time.Duration) bool {
 	return len(s.queue) > 0 && s.queue[len(s.queue)-1].addedAt > start
+}
+
+// omitLostRuns makes an omitted segment of each run whose batch is missing, and too old for the lanes to deliver. It
+// reports whether there is any omitted segment. The recipe was written recipeAge ago.
+func (s *batchStore) omitLostRuns(segments []segment, recipeAge, now time.Duration) (hasOmitted bool) {
+	maxAge := tree.JoinPeriod
+	if s.hasBatchSince(now - tree.RetentionPeriod) {
+		maxAge = min(now-s.resumedAt+tree.JoinPeriod, tree.RetentionPeriod)
+	}
+	for index, next := range segments {
+		if next.kind == segmentRun && next.age+recipeAge > maxAge && s.batchesByTag[next.tag] == nil {
+			segments[index].kind = segmentOmitted
+		}
+		hasOmitted = hasOmitted || segments[index].kind == segmentOmitted
+	}
+	return hasOmitted
 }
 
 func (b *retainedBatch) isExpired(height int64, now time.Duration) bool {

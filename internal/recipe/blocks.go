@@ -14,8 +14,13 @@ import (
 )
 
 const (
-	// maxBlockCount bounds the blocks in memory. The store keeps those that a lock refers to.
-	maxBlockCount = 8
+	// A node holds maxBlockCount blocks in memory, and up to maxSmallBlockCount while they take under maxHeldBytes. The
+	// store keeps those that a lock refers to.
+	maxBlockCount      = 8
+	maxSmallBlockCount = 32
+	maxHeldBytes       = 48 << 20
+	// A block of an earlier height stays for servingPeriod after a peer's last request.
+	servingPeriod = 3 * time.Second
 	// progressInterval spaces the calls of HandleProgress.
 	progressInterval = 100 * time.Millisecond
 	// commitPollInterval spaces the searches for missing precommits.
@@ -43,6 +48,8 @@ type Blocks struct {
 	// blocks is in order of arrival.
 	blocks []*trackedBlock
 	hints  []storedHint
+	// catchUpProgressAt is the arrival of the last part of a block that catch-up awaits.
+	catchUpProgressAt time.Duration
 
 	startTimer, advanceTimer *mesh.Timer
 	server
@@ -74,9 +81,11 @@ type trackedBlock struct {
 	reportableAt time.Duration
 	// recipe is the last one that was decoded, or empty.
 	recipe []byte
-	// finish is that of AssembleBlock, and is void from finishDeadline on.
-	finish         func(encoded []byte)
-	finishDeadline time.Duration
+	// finish is nil, or that of the AssembleBlock of awaitedAt.
+	finish    func(encoded []byte)
+	awaitedAt time.Duration
+	// servedUntil is servingPeriod after a peer's last request.
+	servedUntil time.Duration
 }
 
 // New registers the protocol with feeds.
@@ -94,7 +103,8 @@ func New(m *mesh.Mesh, feeds *feed.Feeds, node Node) *Blocks {
 func (b *Blocks) SetState(state *chain.State) {
 	b.state, b.height = state, state.Height+1
 	b.blocks = slices.DeleteFunc(b.blocks, func(block *trackedBlock) bool {
-		return block.Height < state.Height || block.Height == state.Height && block.ID != state.LastBlockID
+		return block.Height < state.Height && (block.complete == nil || b.mesh.Now() >= block.servedUntil) ||
+			block.Height == state.Height && block.ID != state.LastBlockID
 	})
 	b.batches.expireBatches(b.height, b.mesh.Now())
 	b.SetRound(0)
@@ -110,7 +120,14 @@ func (b *Blocks) SetRound(round int32) {
 }
 
 // SetAppliedHeight ends the fetches up to height. Catch-up passes heights without a SetState.
-func (b *Blocks) SetAppliedHeight(height int64) { b.appliedHeight = height }
+func (b *Blocks) SetAppliedHeight(height int64) {
+	b.appliedHeight = height
+	for _, block := range b.blocks {
+		if block.Height <= height {
+			block.endAssembly(nil)
+		}
+	}
+}
 
 // AddBatch takes all transactions of a batch, in order, and the hash of each. Neither may be modified afterwards.
 func (b *Blocks) AddBatch(source batch.Reference, transactions [][]byte, hashes []chain.Hash) {
@@ -144,16 +161,25 @@ func (b *Blocks) findBlock(key blockKey) *trackedBlock {
 	return nil
 }
 
+func (b *Blocks) isFull() bool {
+	byteCount := 0
+	for _, block := range b.blocks {
+		byteCount += len(block.buffer)
+	}
+	return len(b.blocks) >= maxSmallBlockCount || len(b.blocks) >= maxBlockCount && byteCount >= maxHeldBytes
+}
+
 // trackBlock evicts the oldest block that is not needed, or else the oldest that is only proposed, or else the oldest.
 func (b *Blocks) trackBlock(key blockKey) *trackedBlock {
 	if block := b.findBlock(key); block != nil {
 		return block
 	}
-	if len(b.blocks) == maxBlockCount {
+	for b.isFull() {
 		index := slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !b.isNeeded(block) })
 		if index < 0 {
 			index = max(0, slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !block.isRequired }))
 		}
+		b.blocks[index].endAssembly(nil)
 		b.blocks = slices.Delete(b.blocks, index, index+1)
 	}
 	b.blocks = append(b.blocks, &trackedBlock{blockKey: key})
@@ -162,7 +188,7 @@ func (b *Blocks) trackBlock(key blockKey) *trackedBlock {
 
 // isNeeded reports whether catch-up or consensus may yet need block from this protocol.
 func (b *Blocks) isNeeded(block *trackedBlock) bool {
-	return b.isAwaited(block) || b.isNeededByConsensus(block)
+	return block.isAwaited() || b.isNeededByConsensus(block)
 }
 
 func (b *Blocks) isNeededByConsensus(block *trackedBlock) bool {
@@ -185,6 +211,7 @@ func (b *Blocks) startAssembly(stored *storedProposal) {
 	}
 	segments, blockBytes, err := decodeRecipe(stored.recipe)
 	if block.hasMalformedRecipe = err != nil; err == nil {
+		b.batches.omitLostRuns(segments, 0, b.mesh.Now())
 		block.setRecipe(segments, blockBytes)
 		block.recipe, block.hasNewRecipe = stored.recipe, true
 		if !block.hasSegment(segmentOmitted) {
@@ -193,8 +220,10 @@ func (b *Blocks) startAssembly(stored *storedProposal) {
 	}
 }
 
+// advanceBlocks gives the lowest height the first choice of peers.
 func (b *Blocks) advanceBlocks() {
-	for _, block := range b.blocks {
+	compareHeight := func(x, y *trackedBlock) int { return cmp.Compare(x.Height, y.Height) }
+	for _, block := range slices.SortedStableFunc(slices.Values(b.blocks), compareHeight) {
 		b.advanceBlock(block)
 	}
 }
@@ -211,12 +240,10 @@ func (b *Blocks) advanceBlock(block *trackedBlock) {
 	if block.complete == nil {
 		b.assembleBlock(block)
 	}
-	if finish := block.finish; b.isAwaited(block) && block.complete != nil {
-		block.finish = nil
-		finish(block.complete.Encoded)
-	} else if b.isAwaited(block) && b.IsBehind() {
-		block.finish = nil
-		finish(nil)
+	if block.complete != nil {
+		block.endAssembly(block.complete.Encoded)
+	} else if b.mesh.Now() >= max(block.awaitedAt, b.catchUpProgressAt)+assemblyTimeout {
+		block.endAssembly(nil)
 	}
 	switch {
 	case block.complete == nil:

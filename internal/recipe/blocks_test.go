@@ -189,7 +189,7 @@ func TestRepairOrReportFalseRecipe(t *testing.T) {
 	transactions := c.newTransactions(300)
 	deliverBatches(transactions, c.nodes...)
 	original, malformedCount := c.newProposal(chain.RulesV4, transactions), 0
-	recipeBytes := len(encodeRecipe(original.Content, c.nodes[0].blocks.batches.queue))
+	recipeBytes := len(encodeRecipe(original.Content, c.nodes[0].blocks.batches.queue, c.Now()))
 	for round := int32(0); int(round) < recipeBytes; round += 5 {
 		c.callNodes(func(blocks *Blocks) { blocks.SetRound(round) })
 		c.nodes[0].blocks.Hooks.EditRecipe = func(recipe []byte) []byte {
@@ -203,7 +203,7 @@ func TestRepairOrReportFalseRecipe(t *testing.T) {
 		if slices.Contains(c.nodes[1].malformed, proposal.Block) {
 			malformedCount++
 		}
-		require.LessOrEqual(t, len(c.nodes[1].blocks.blocks), maxBlockCount)
+		require.LessOrEqual(t, len(c.nodes[1].blocks.blocks), maxSmallBlockCount)
 		require.LessOrEqual(t, len(c.nodes[1].blocks.proposals), roundWindow+1)
 	}
 	require.NotZero(t, malformedCount)
@@ -328,7 +328,7 @@ func TestBoundServiceToGreedyPeers(t *testing.T) {
 	require.Less(t, float64(c.partCount*parts.PartBytes), 1.1*servedUplinkShare*uplinkRate*duration.Seconds())
 	require.True(t, server.Mesh.HasUplinkDemand)
 	require.LessOrEqual(t, server.loadCount, int(duration/minLoadInterval))
-	require.Len(t, server.blocks.peers[2].requests, maxBlockCount)
+	require.Len(t, server.blocks.peers[2].requests, maxRequestCount)
 }
 
 func TestStopFetchingBlockThatIsNoLongerNeeded(t *testing.T) {

@@ -1,12 +1,15 @@
 package recipe
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/lane/tree"
+	"github.com/haltsafe/haltsafe/internal/mesh/meshtest"
 )
 
 // The lagging node has missed the proposal and the last commit, but holds most of the batches.
@@ -21,7 +24,7 @@ func TestAssembleMissedBlockFromHint(t *testing.T) {
 		c.waitForBlock(time.Second, proposal, c.nodes[1:3]...)
 		c.Run(time.Second)
 		hint := c.nodes[1].blocks.FindHint(testHeight, proposal.Block)
-		require.Equal(t, hint, c.nodes[0].blocks.FindHint(testHeight, proposal.Block))
+		require.Equal(t, hint[1:], c.nodes[0].blocks.FindHint(testHeight, proposal.Block)[1:]) // The ages differ.
 		c.callNodes(func(blocks *Blocks) { blocks.proposals = nil })
 
 		lagging.Restart()
@@ -42,5 +45,111 @@ func TestAssembleMissedBlockFromHint(t *testing.T) {
 		require.Equal(t, [][]byte{nil, proposal.Content.Encoded}, results)
 		require.LessOrEqual(t, c.partCount, maxPartCount)
 		require.Empty(t, lagging.delivered)
+	}
+}
+
+// storeOldBlocks gives servers blocks of 400 kB in their stores, from testHeight on, and returns them with their hints.
+func (c *cluster) storeOldBlocks(count int, servers ...*testNode) (proposals []Proposal, hints [][]byte) {
+	for range count {
+		proposal := c.newProposal(chain.RulesV4, c.newTransactions(2000))
+		for _, server := range servers {
+			server.storedBlocks[proposal.Block] = proposal.Content.Encoded
+		}
+		hint := append([]byte{0, 0}, encodeRecipe(proposal.Content, nil, 0)...)
+		proposals, hints = append(proposals, proposal), append(hints, hint)
+	}
+	c.setHeight(testHeight+30, servers...)
+	return proposals, hints
+}
+
+func (c *cluster) setHeight(height int64, nodes ...*testNode) {
+	state := *c.state
+	state.Height = height
+	for _, node := range nodes {
+		node.Call(func() { node.blocks.SetState(&state) })
+	}
+}
+
+// startAssemblies returns the results so far, by index.
+func (n *testNode) startAssemblies(proposals []Proposal, hints [][]byte) map[int][]byte {
+	results := map[int][]byte{}
+	for index, proposal := range proposals {
+		n.Call(func() {
+			n.blocks.AssembleBlock(testHeight+int64(index), proposal.Block, hints[index], func(encoded []byte) {
+				results[index] = encoded
+			})
+		})
+	}
+	return results
+}
+
+// The servers' chain advances meanwhile.
+func TestNodeWithoutLanesFetchesEachPartOfOldBlocksOnce(t *testing.T) {
+	const blockCount = 8
+	c := newCluster(t, 2, 7, 6)
+	servers, lagging := c.nodes[:6], c.nodes[6]
+	lagging.blocks.IsBehind = func() bool { return true }
+	proposals, hints := c.storeOldBlocks(blockCount, servers...)
+	results := lagging.startAssemblies(proposals, hints)
+	for step := range int64(10) {
+		c.Run(200 * time.Millisecond)
+		c.setHeight(testHeight+31+step, servers...)
+	}
+	for index, proposal := range proposals {
+		require.True(t, bytes.Equal(proposal.Content.Encoded, results[index]), "block %d", index)
+	}
+	require.LessOrEqual(t, c.partCount, blockCount*countParts(proposals[0]))
+	for _, server := range servers {
+		require.LessOrEqual(t, server.loadCount, blockCount)
+	}
+	c.Run(servingPeriod)
+	c.setHeight(testHeight+50, servers...)
+	require.Empty(t, servers[0].blocks.blocks)
+}
+
+// The slowest server needs over assemblyTimeout.
+func TestOldBlocksGetOnlySpareLoadOfServer(t *testing.T) {
+	const uplinkRate, blockCount = 2e6, 3
+	for load, expectedShare := range map[float64]float64{0.65: fullLoad - 0.65, 1: minCatchUpShare} {
+		c := newCluster(t, 3, 0, 0)
+		server := c.addNode(meshtest.NodeOptions{Power: 1, UplinkRate: uplinkRate})
+		lagging := c.addNode(meshtest.NodeOptions{})
+		c.Connect(server.Node, lagging.Node, time.Millisecond)
+		c.Run(time.Second)
+		server.Mesh.Self.Load = load
+		proposals, hints := c.storeOldBlocks(blockCount, server)
+		results, startedAt := lagging.startAssemblies(proposals, hints), c.Now()
+		require.True(t, c.RunUntil(time.Minute, func() bool { return len(results) == blockCount }))
+		require.NotNil(t, results[blockCount-1])
+		rate := float64(blockCount*len(results[0])) / (c.Now() - startedAt).Seconds()
+		require.InEpsilon(t, expectedShare*uplinkRate, rate, 0.2, "load %v", load)
+	}
+}
+
+func TestEndAssemblyOfBlockThatNoPeerHoldsOrThatIsApplied(t *testing.T) {
+	c := newCluster(t, 4, 2, 1)
+	lagging := c.nodes[1]
+	results := lagging.startAssemblies(c.storeOldBlocks(2))
+	lagging.Call(func() { lagging.blocks.SetAppliedHeight(testHeight) })
+	c.Run(assemblyTimeout - time.Second)
+	require.Equal(t, map[int][]byte{0: nil}, results)
+	c.Run(3 * time.Second)
+	require.Equal(t, map[int][]byte{0: nil, 1: nil}, results)
+}
+
+// A saturated node has started after the batches, as one does that ends a halt.
+func TestWaitOnlyForBatchesThatLanesCanStillDeliver(t *testing.T) {
+	for age, isAwaited := range map[time.Duration]bool{time.Second: true, 2 * tree.JoinPeriod: false} {
+		c := newCluster(t, 5, 4, 3)
+		transactions, returned := c.newTransactions(500), c.nodes[3]
+		deliverBatches(transactions, c.nodes[:3]...)
+		c.Run(age)
+		deliverBatches(c.newTransactions(1), returned)
+		returned.Mesh.Self.Load = 1
+		proposal := c.newProposal(chain.RulesV4, transactions)
+		c.publishProposal(proposal)
+		c.Run(maxFetchDelay)
+		require.Equal(t, isAwaited, c.partCount == 0, "age %v", age)
+		c.waitForBlock(time.Second, proposal, returned)
 	}
 }

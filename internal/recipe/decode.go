@@ -3,6 +3,7 @@ package recipe
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/wire"
@@ -14,9 +15,14 @@ type segment struct {
 	offset, byteCount int
 	// data is a literal, or the bitmap of signers.
 	data []byte
-	// These describe a run.
+	// These describe a run. age is that of its batch at the proposer.
+	age          time.Duration
 	tag          batchTag
 	first, count int
+}
+
+func readAge(input *wire.Reader) time.Duration {
+	return time.Duration(input.ReadInt("age", int(maxEncodedAge/time.Second))) * time.Second
 }
 
 // decodeRecipe returns segments that share the memory of encoded, and the size of the block.
@@ -24,6 +30,7 @@ func decodeRecipe(encoded []byte) (segments []segment, blockBytes int, err error
 	const kindCount = int(segmentKindCount)
 	input := wire.NewReader(encoded)
 	var tags []batchTag
+	var ages []time.Duration
 	var hasSignatures bool
 	for input.HasRemainder() {
 		header := input.ReadInt("segment header", (chain.MaxBlockBytesLimit-blockBytes+1)*kindCount-1)
@@ -44,9 +51,9 @@ func decodeRecipe(encoded []byte) (segments []segment, blockBytes int, err error
 			if number == len(tags) {
 				var tag [batchTagBytes]byte
 				input.ReadInto("batch tag", tag[:])
-				tags = append(tags, getBatchTag(tag[:]))
+				tags, ages = append(tags, getBatchTag(tag[:])), append(ages, readAge(&input))
 			}
-			next.tag = tags[number]
+			next.tag, next.age = tags[number], ages[number]
 		}
 		if next.byteCount == 0 {
 			input.SetError(fmt.Errorf("segment %d is empty", len(segments)))

@@ -3,6 +3,7 @@ package recipe
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -22,7 +23,7 @@ const (
 	// segmentSignatures continues with a length and a bitmap. It stands for those validators' precommit signatures.
 	segmentSignatures
 	// segmentRun continues with a batch's number, the index of the first transaction, and their count. Batches are
-	// numbered in order of first use, and the first use is followed by the batchTag.
+	// numbered in order of first use, and the first use is followed by the batchTag and the batch's age in seconds.
 	segmentRun
 	segmentKindCount
 )
@@ -33,7 +34,9 @@ const (
 	// maxLiteralBytes bounds the literals of a recipe. A node receives a recipe from each feed, but a part only once.
 	maxLiteralBytes = 32 << 10
 	// maxSegmentHeaderBytes bounds a segment without its literal or bitmap.
-	maxSegmentHeaderBytes = 4*binary.MaxVarintLen32 + batchTagBytes
+	maxSegmentHeaderBytes = 4*binary.MaxVarintLen32 + batchTagBytes + 1
+	// maxEncodedAge takes one byte.
+	maxEncodedAge = 127 * time.Second
 	// transactionField is the number of chainpb.Block.Transactions, with which a block's encoding ends.
 	transactionField = 6
 )
@@ -80,11 +83,12 @@ type encoder struct {
 	offset       int
 	literalBytes int
 	batchNumbers map[*retainedBatch]int
+	now          time.Duration
 }
 
 // encodeRecipe returns the recipe of content for nodes that hold batches.
-func encodeRecipe(content *Content, batches []*retainedBatch) []byte {
-	e := &encoder{block: content.Encoded, batchNumbers: map[*retainedBatch]int{}}
+func encodeRecipe(content *Content, batches []*retainedBatch, now time.Duration) []byte {
+	e := &encoder{block: content.Encoded, batchNumbers: map[*retainedBatch]int{}, now: now}
 	transactions := content.Block.Transactions
 	offset := len(e.block) - computeFieldBytes(transactions...)
 	e.appendSignatures(e.block[:offset], content.Block.LastCommit)
@@ -146,5 +150,10 @@ func (e *encoder) appendRun(start location, count, byteCount int) {
 	e.appendHeader(segmentRun, byteCount, number, start.index, count)
 	if !isKnown {
 		e.recipe = binary.BigEndian.AppendUint64(e.recipe, uint64(start.batch.tag))
+		e.recipe = appendAge(e.recipe, e.now-start.batch.addedAt)
 	}
+}
+
+func appendAge(buffer []byte, age time.Duration) []byte {
+	return append(buffer, byte(min(age, maxEncodedAge)/time.Second))
 }

@@ -40,6 +40,10 @@ const (
 	// full. A link that overflows loses the signer's answers and the votes too.
 	maxRequestedParts = 48
 	maxCongestedParts = 8
+	// A block and all lower ones together have sharedWindowCount such windows, and maxPeerRequests requests for parts
+	// at one peer.
+	sharedWindowCount = 3
+	maxPeerRequests   = 2
 )
 
 type fetchStage uint8
@@ -109,8 +113,9 @@ func newManifestError(key blockKey) error {
 // at the downlink.
 func (b *Blocks) shouldDeferFetch(block *trackedBlock) bool {
 	now := b.mesh.Now()
-	return b.IsBehind() || block.stage == stageWaiting && b.mesh.IsDownlinkFull() && now < block.fetchAt+maxLaneLag &&
-		b.batches.hasBatchSince(now-maxFetchDelay)
+	mayArrive := block.hasSegment(segmentRun) || !block.hasSegment(segmentOmitted)
+	return b.IsBehind() && !block.isAwaited() || block.stage == stageWaiting && b.mesh.IsDownlinkFull() && mayArrive &&
+		now < block.fetchAt+maxLaneLag && b.batches.hasBatchSince(now-maxFetchDelay)
 }
 
 func (b *Blocks) continueFetch(block *trackedBlock) {
@@ -156,18 +161,37 @@ func (b *Blocks) continueFetch(block *trackedBlock) {
 	virtual.Charge(virtual.TableLookup, 10*len(block.sources))
 	b.addSources(block, missing)
 	if block.manifest != nil {
-		b.requestParts(block, missing, unoffered, b.getPartWindow()-requestedCount)
+		b.requestParts(block, missing, unoffered, b.getPartWindow(block)-requestedCount)
 	} else if !isManifestRequested {
 		b.requestManifest(block, missing)
 	}
 	b.advanceTimer.FireWithin(max(fetchTick, (now-block.receivedAt)/4))
 }
 
-func (b *Blocks) getPartWindow() int {
-	if b.mesh.IsDownlinkFull() {
-		return maxCongestedParts
+// listEarlierRequests returns the sources that owe parts of the needed blocks below height.
+func (b *Blocks) listEarlierRequests(height int64) (owing []*source) {
+	for _, block := range b.blocks {
+		if block.Height < height && len(block.sources) > 0 && b.isNeeded(block) {
+			for _, asked := range block.sources {
+				if len(asked.owedParts) > 0 {
+					owing = append(owing, asked)
+				}
+			}
+		}
 	}
-	return maxRequestedParts
+	return owing
+}
+
+func (b *Blocks) getPartWindow(block *trackedBlock) int {
+	window := maxRequestedParts
+	if b.mesh.IsDownlinkFull() {
+		window = maxCongestedParts
+	}
+	sharedWindow := sharedWindowCount * window
+	for _, asked := range b.listEarlierRequests(block.Height) {
+		sharedWindow -= asked.owedParts.Count()
+	}
+	return min(window, sharedWindow)
 }
 
 // addSources asks the proposal's sender first, and then the nearest peers. The first request also asks for data, which
@@ -195,7 +219,7 @@ func (b *Blocks) addSources(block *trackedBlock, missing chain.Bitmap) {
 		}
 		added := &source{peerState: b.peers[peer.Index]}
 		if block.sources = append(block.sources, added); len(block.sources) == 1 && block.manifest == nil {
-			b.sendRequest(block, added, true, b.drawParts(missing, firstRequestSize))
+			b.sendRequest(block, added, true, b.drawParts(missing, b.limitRequest(block, added, firstRequestSize)))
 		} else {
 			b.sendRequest(block, added, false, nil)
 		}
@@ -229,7 +253,8 @@ func (f *fetch) listIdleSources() []*source {
 
 func (b *Blocks) requestManifest(block *trackedBlock, missing chain.Bitmap) {
 	if idle := block.listIdleSources(); len(idle) > 0 {
-		b.sendRequest(block, idle[0], true, b.drawParts(missing.Intersect(idle[0].offered), idle[0].requestSize))
+		count := b.limitRequest(block, idle[0], idle[0].requestSize)
+		b.sendRequest(block, idle[0], true, b.drawParts(missing.Intersect(idle[0].offered), count))
 	}
 }
 
@@ -240,11 +265,24 @@ func (b *Blocks) requestParts(block *trackedBlock, missing, unoffered chain.Bitm
 		if asked.isSuspect {
 			candidates = candidates.Intersect(unoffered)
 		}
-		if selected := b.drawParts(candidates, min(asked.requestSize, maxCount)); len(selected) > 0 {
+		if maxCount <= 0 || len(candidates) == 0 {
+			continue
+		}
+		count := b.limitRequest(block, asked, min(asked.requestSize, maxCount))
+		if selected := b.drawParts(candidates, count); len(selected) > 0 {
 			b.sendRequest(block, asked, false, selected)
 			missing, maxCount = missing.Without(selected), maxCount-selected.Count()
 		}
 	}
+}
+
+// limitRequest returns partCount, or zero if the peer is occupied with lower heights.
+func (b *Blocks) limitRequest(block *trackedBlock, to *source, partCount int) int {
+	isOtherPeer := func(asked *source) bool { return asked.peerState != to.peerState }
+	if len(slices.DeleteFunc(b.listEarlierRequests(block.Height), isOtherPeer)) >= maxPeerRequests {
+		return 0
+	}
+	return partCount
 }
 
 // drawParts returns up to count of candidates at random, so that the proposer's peers get different parts.
@@ -328,6 +366,9 @@ func (b *Blocks) handlePart(from *peerState, key blockKey, index int, part []byt
 	case block.manifest == nil || index >= len(block.hashes) || block.verified.Has(index):
 	case block.addPart(index, part):
 		block.receivedAt, from.isSuspect = b.mesh.Now(), false
+		if block.isAwaited() {
+			b.catchUpProgressAt = b.mesh.Now()
+		}
 		b.recordProgress(block)
 		if block.isVerified() {
 			b.advanceTimer.FireWithin(0)

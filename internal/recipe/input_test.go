@@ -40,7 +40,7 @@ func FuzzDeliverOnlyTheProposedBlock(f *testing.F) {
 		return c, c.newProposal(chain.RulesV4, transactions)
 	}
 	c, proposal := newProposal(f)
-	f.Add(encodeRecipe(proposal.Content, c.nodes[0].blocks.batches.queue))
+	f.Add(encodeRecipe(proposal.Content, c.nodes[0].blocks.batches.queue, c.Now()))
 	f.Add([]byte(proposal.Content.Manifest))
 	f.Add([]byte{0xFF, 0xFF, 1})
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -66,10 +66,10 @@ func BenchmarkBlockOfTenThousandTransfers(b *testing.B) {
 	transactions := c.newTransactions(60_000)
 	deliverBatches(transactions, c.nodes...)
 	content, batches := c.newProposal(chain.RulesV4, transactions[50_000:]).Content, &c.nodes[0].blocks.batches
-	encoded := encodeRecipe(content, batches.queue)
+	encoded := encodeRecipe(content, batches.queue, c.Now())
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
-			encodeRecipe(content, batches.queue)
+			encodeRecipe(content, batches.queue, c.Now())
 		}
 	})
 	var built assembly

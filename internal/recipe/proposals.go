@@ -113,7 +113,7 @@ func (b *Blocks) holdContent(proposal Proposal) []byte {
 		return nil
 	}
 	block := b.trackBlock(blockKey{proposal.Height, proposal.Block})
-	recipe := encodeRecipe(content, b.batches.listNameableBatches(b.height, b.mesh.Now()))
+	recipe := encodeRecipe(content, b.batches.listNameableBatches(b.height, b.mesh.Now()), b.mesh.Now())
 	block.recipe, block.isDelivered = applyHook(b.Hooks.EditRecipe, recipe), true
 	b.addLocalCopy(block, content.Encoded, content.Manifest)
 	return block.recipe

@@ -14,6 +14,12 @@ const (
 	// Parts and manifests take at most servedUplinkShare of the uplink, and serveBurst of it at once.
 	servedUplinkShare = 0.6
 	serveBurst        = 20 * time.Millisecond
+	// Of that, the blocks before the last one get what the node's load lacks to fullLoad, and at least minCatchUpShare.
+	// Its votes and lanes so keep the processor and the uplink.
+	fullLoad        = 0.85
+	minCatchUpShare = 0.025
+	// maxRequestCount bounds the blocks that one peer has requested.
+	maxRequestCount = 12
 	// offerInterval spaces the offers of an incomplete block to one peer.
 	offerInterval = 30 * time.Millisecond
 	// Blocks are read from the store one at a time, at most each minLoadInterval and at loadedBytesPerSecond.
@@ -21,13 +27,15 @@ const (
 	loadedBytesPerSecond = 8 << 20
 	// maxServedLag bounds how far below the current height a block is loaded. Catch-up serves earlier ones
 	// whole.
-	maxServedLag = 20
+	maxServedLag = maxHintCount + 16
 )
 
 // server shares the uplink and the store among the peers in turn.
 type server struct {
 	serveTimer, offerTimer, loadTimer *mesh.Timer
 	servableAt, loadableAt            time.Duration
+	// catchUpServableAt is servableAt for the blocks before the last one.
+	catchUpServableAt time.Duration
 	// These are the turns, as indexes of Blocks.peers.
 	servedIndex, loadedIndex int
 	isLoading                bool
@@ -45,7 +53,10 @@ type request struct {
 func (b *Blocks) handleRequest(from *peerState, key blockKey, needsManifest bool, requested chain.Bitmap) {
 	added := &request{blockKey: key, needsManifest: needsManifest, parts: requested}
 	from.requests = slices.DeleteFunc(from.requests, func(earlier *request) bool { return earlier.blockKey == key })
-	from.requests = append(from.requests[max(0, len(from.requests)+1-maxBlockCount):], added)
+	from.requests = append(from.requests[max(0, len(from.requests)+1-maxRequestCount):], added)
+	if block := b.findBlock(key); block != nil {
+		block.servedUntil = b.mesh.Now() + servingPeriod
+	}
 	b.finishRequest(from, added)
 	b.serveTimer.FireWithin(0)
 	b.loadTimer.FireWithin(0)
@@ -72,9 +83,13 @@ func (b *Blocks) finishRequest(peer *peerState, pending *request) {
 	b.sendMessage(peer.Peer, kindAnswer, pending.blockKey, held)
 }
 
+func (b *Blocks) getNextHeight() int64 { return max(b.height, b.appliedHeight+1) }
+
+func (b *Blocks) isForCatchUp(pending *request) bool { return pending.Height < b.getNextHeight()-1 }
+
 func (b *Blocks) serveRequests() {
 	now := b.mesh.Now()
-	b.servableAt = max(b.servableAt, now-serveBurst)
+	b.servableAt, b.catchUpServableAt = max(b.servableAt, now-serveBurst), max(b.catchUpServableAt, now-serveBurst)
 	for idleCount := 0; idleCount < len(b.peers); idleCount++ {
 		if b.servableAt > now {
 			b.mesh.HasUplinkDemand = true
@@ -86,13 +101,30 @@ func (b *Blocks) serveRequests() {
 		if peer == nil || !peer.HasWindow() {
 			continue
 		}
-		if index := slices.IndexFunc(peer.requests, func(pending *request) bool { return !pending.isAnswered }); index >= 0 {
-			seconds := float64(b.sendNextItem(peer, peer.requests[index])) / (servedUplinkShare * b.mesh.Self.UplinkRate)
-			b.servableAt += time.Duration(seconds * float64(time.Second))
-			b.finishRequest(peer, peer.requests[index])
+		if pending := b.selectRequest(peer); pending != nil {
+			duration := float64(b.sendNextItem(peer, pending)) / b.mesh.Self.UplinkRate * float64(time.Second)
+			b.servableAt += time.Duration(duration / servedUplinkShare)
+			if b.isForCatchUp(pending) {
+				b.catchUpServableAt += time.Duration(duration / max(fullLoad-b.mesh.Self.Load, minCatchUpShare))
+			}
+			b.finishRequest(peer, pending)
 			idleCount = -1
 		}
 	}
+}
+
+// selectRequest returns the oldest request of peer that may be served now, or nil.
+func (b *Blocks) selectRequest(peer *peerState) *request {
+	for _, pending := range peer.requests {
+		switch delay := b.catchUpServableAt - b.mesh.Now(); {
+		case pending.isAnswered:
+		case delay > 0 && b.isForCatchUp(pending):
+			b.serveTimer.FireWithin(delay + serveBurst/2)
+		default:
+			return pending
+		}
+	}
+	return nil
 }
 
 // sendNextItem sends the manifest or one part, and returns its size.
@@ -158,10 +190,11 @@ func (b *Blocks) loadRequestedBlock() {
 		b.isLoading = false
 		b.loadableAt = b.mesh.Now() + max(minLoadInterval, time.Duration(len(encoded))*time.Second/loadedBytesPerSecond)
 		b.loadTimer.FireWithin(0)
-		hasRoom := b.findBlock(key) != nil || len(b.blocks) < maxBlockCount ||
+		hasRoom := b.findBlock(key) != nil || !b.isFull() ||
 			slices.ContainsFunc(b.blocks, func(block *trackedBlock) bool { return !b.isNeeded(block) })
 		if encoded != nil && hasRoom {
 			block := b.trackBlock(key)
+			block.servedUntil = b.mesh.Now() + servingPeriod
 			b.addLocalCopy(block, encoded, manifest)
 			b.advanceBlock(block)
 		}
@@ -184,7 +217,7 @@ func (b *Blocks) selectBlockToLoad() (key blockKey, found bool) {
 			block := b.findBlock(pending.blockKey)
 			// A block that this node needs is searched when its fetch starts.
 			isPending := !pending.isSearchedInStore && (block == nil || block.complete == nil && !b.isNeeded(block))
-			if isPending && pending.Height >= b.height-maxServedLag && pending.Height <= b.height {
+			if isPending && pending.Height >= b.getNextHeight()-maxServedLag && pending.Height <= b.getNextHeight() {
 				pending.isSearchedInStore = true
 				return pending.blockKey, true
 			}

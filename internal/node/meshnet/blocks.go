@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"sync/atomic"
-	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
@@ -66,9 +65,8 @@ func (b *blocks) AssembleBlock(ctx context.Context, height int64, id chain.Block
 	case encoded := <-result:
 		return encoded
 	case <-ctx.Done():
-	case <-time.After(recipe.AssemblyTimeout):
+		return nil
 	}
-	return nil
 }
 
 // PublishProposal spreads a proposal of one of this node's keys.

@@ -1,0 +1,68 @@
+package catchup
+
+import (
+	"context"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+)
+
+const (
+	// A node assembles up to maxAssemblyDepth blocks at once, and fewer if they could exceed maxAssemblyBytes. It needs
+	// minAssemblyDepth: the block that executes, its successor, and one that is assembled meanwhile.
+	minAssemblyDepth = 3
+	maxAssemblyDepth = 8
+	maxAssemblyBytes = 32 << 20
+	// From minDistantRoundTrip on, packet loss can slow one connection to a fraction of the chain's rate.
+	minDistantRoundTrip = 40 * time.Millisecond
+)
+
+// fetchBlockOrHint accepts a hint if the node holds recent transactions, or else from a distant peer, since the
+// assembly uses all connections. It downloads a block that it cannot assemble.
+func (s *Syncer) fetchBlockOrHint(ctx context.Context, height int64, followsLanes bool) (*fetchedBlock, error) {
+	answer, err := s.requestBlock(ctx, hasBlock(height), height, func(peer p2p.ID) bool {
+		return followsLanes || s.config.Assembler != nil && s.peers.getRoundTrip(peer) >= minDistantRoundTrip
+	})
+	if err != nil {
+		return nil, err
+	}
+	var signersHash chain.Hash
+	if answer.Hint != nil && s.config.Assembler != nil {
+		answer.Block, signersHash = s.assembleBlock(ctx, height, answer)
+		if ctx.Err() != nil || height <= s.getHeight() {
+			return nil, errUnverifiable
+		}
+		if answer.Block == nil {
+			return s.fetchBlock(ctx, hasBlock(height), height)
+		}
+	}
+	fetched, err := s.acceptBlock(answer, height, s.newHeadVerifier(ctx, height))
+	if err == nil {
+		fetched.signersHash = signersHash
+	}
+	return fetched, err
+}
+
+// assembleBlock waits until height is within the assembly depth. It returns nil unless the node's latest validators,
+// those of signersHash, have signed the hint's block, so that no peer can make it search for one that does not exist.
+func (s *Syncer) assembleBlock(ctx context.Context, height int64, answer *reply) (_ []byte, signersHash chain.Hash) {
+	s.hintCount.Add(1)
+	defer s.hintCount.Add(-1)
+	state := s.config.Executor.State()
+	depth := min(max(maxAssemblyBytes/state.Params.MaxBlockBytes, minAssemblyDepth), maxAssemblyDepth)
+	for ; height > state.Height+depth; state = s.config.Executor.State() {
+		if sleep(ctx, refillInterval/2) != nil {
+			return nil, signersHash
+		}
+	}
+	validators := state.NextValidators
+	if height == state.Height+1 {
+		validators = state.Validators
+	}
+	commit, err := chain.VoteGroupFromProto(answer.Commit)
+	if err != nil || validators.VerifyCommit(state.ChainID, height, commit) != nil {
+		return nil, signersHash
+	}
+	return s.config.Assembler.AssembleBlock(ctx, height, commit.Block, answer.Hint), validators.Hash()
+}
