@@ -46,7 +46,7 @@ The limits are counted as follows:
 The medians of the separate machines' requests are those of the whole run.
 
 **One host is short of CPU time in bursts.** A node waits six times as long for a core as it runs, although a fifth of the host is idle: all nodes verify and execute a block at the same moment.
-The precommits' quorum forms after about 250 ms, and the median node needs another 220 ms to receive and verify it, behind the nodes that already execute. No node is regularly last. The last tenth is in `us` and `dc-a`.
+The precommits' quorum forms after about 250 ms, and the median node needs another 220 ms to receive and verify it. We infer that it waits behind the nodes that already execute. No node is regularly last. The last tenth is in `us` and `dc-a`.
 The slowest heights and transfers follow the return of 60 nodes.
 
 **Separate machines mostly wait for distance, and their tail is a few slow machines.** The last tenth is in Asia for 58% of the votes. The last of all was the same validator in 19 of 40 heights, on a machine
