@@ -454,6 +454,7 @@ All entries, by component:
 | Bug | Status |
 |---|---|
 | [One peer's hashes decided what could execute again](bugs/false-hashes-after-snapshot.md) | **partly open** |
+| [A node that has lost its disk passes its own pending transactions](bugs/order-after-lost-disk.md) | **open** |
 | [Accepted transfers expired without a chance to commit](bugs/073-expiry-in-catch-up.md) | fixed |
 | [An external application executed the same bytes twice](bugs/076-external-replay.md) | fixed |
 | [In a halt, a full pool refused higher fees and kept its gap quota](bugs/089-full-pool-in-halt.md) | fixed |

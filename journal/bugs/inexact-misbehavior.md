@@ -18,4 +18,13 @@ each state proof. Measured for the times alone, at one block a second:
 Exact powers add an entry for each change, which on an SDK chain is several per block. A Merkle accumulator would keep the state small, but only a node with the
 whole period could prove an entry, so evidence would be lost on chains of pruning nodes. An exact history needs a store of its own that snapshots transfer.
 
+**Designs that take the exact values from the block store** were worked out, and not built. Each replaces the error with a worse one:
+
+| Design | Defect |
+|---|---|
+| Validators accept exact values that their own store confirms | Validity then depends on the node. If faulty validators help such a block to a quorum of prevotes and fall silent, the locked nodes and those without the old block never agree |
+| Validators without the block accept any value within the sampled bounds | The same halt, and a proposer could overstate the power |
+| The block carries a proof against a root in the state, and may omit it | A pruning proposer, or the offender's own, still states the sampled values |
+| The proof is required | On a chain whose validators have all pruned or skipped that block, the offender escapes |
+
 **Still open:** `TestOldOffenseHasLateTimeAndLowPower` in test/known shows it. The power is never too high. A late time spares stake that began to unbond in between, and delays expiry.

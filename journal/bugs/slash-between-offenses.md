@@ -20,4 +20,11 @@ The engine counts by key and the application by validator, so the application fa
 **What remains:** Beyond 16 offenses the range applies. A tombstoned validator loses its power within two blocks of the first evidence, so only deliberate or long
 unreported offenses reach that, and a deliberate offender can sign one at any height of the stake that it wants to harm. Stake from before rules version 4 has no recorded start, and always pays.
 
+**A second attempt** removed the range, so that only listed heights count.
+
+- The pool accepted an offense at height 80, and then 64 earlier decoys and a later one. Those 65 committed, and the real one never did: its stake escaped.
+- A pool that drops nothing needs each offense's evidence, about 40 MB for a key's 100,000. The list then takes 301 kB of the engine state, and 0.9 ms of each block's hash. For 60 keys of one operator it took 18 MB and 46 ms, and the offenses are free.
+
+A bounded pool cannot show that a height had no offense, so it must either slash between offenses or let one escape. The first harms only stake that the offender could harm with one more vote.
+
 **Tests:** `TestSlashesMatchAModelOfEveryUnitOfStake` for versions 4 and 5, `TestStakeBetweenOffensesPaysOnlyAfterTooManyOfThem`, `TestOffensesAreListedUntilTheirRangeCoversThem`.
