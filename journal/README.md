@@ -677,3 +677,4 @@ All entries, by component:
 | [The test of a late snapshot chunk closed its own link](bugs/late-chunk-test-closed-its-link.md) | fixed |
 | [A test stopped a copied replica before its log was complete](bugs/marker-test-stopped-too-early.md) | fixed |
 | [Gossip and subscription tests failed on a saturated host](bugs/gossip-tests-on-wall-time.md) | code replaced by [mesh-switch](decisions/mesh-switch.md) |
+| [A thin link to the signer stayed full of proofs, and no key signed](bugs/signer-link-full-of-proofs.md) | fixed |

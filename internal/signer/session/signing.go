@@ -154,6 +154,7 @@ func (c *signClient) handleReply(endpoint *base.Endpoint, reply *protocol.VoteRe
 		c.hedge.RecordSignature(endpoint, endpoint.RoundTrip, c.Now-request.started)
 		c.requests = slices.Delete(c.requests, index, index+1)
 		c.reader.noteSigned(request.Position)
+		c.ResumeUploads()
 		recordSignature(c.Context, reply.Signed)
 		c.reportResult(protocol.SignResult{
 			Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed,

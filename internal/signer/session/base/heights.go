@@ -18,6 +18,12 @@ const (
 	// maxDependentFrames bounds the frames that are repeated after a proof. The oldest is dropped.
 	maxDependentFrames = 4
 	maxProofBytes      = protocol.MaxNodeFrameBytes - 1<<10
+	// A replica whose link is full gets every proof late, and meanwhile asks all nodes for it, which keeps the link full.
+	// So after freeUploadCount uploads without a signature, a node that uploads only on demand pauses between them, for
+	// twice as long each time, up to about maxUploadPause.
+	freeUploadCount = 2
+	minUploadPause  = 2 * time.Second
+	maxUploadPause  = 8 * time.Second
 )
 
 // heightProof encodes the two forms of a view's proof on demand.
@@ -48,6 +54,9 @@ type heightUploads struct {
 	// answered is the replica's last request, whose repetitions are ignored until nextAnswer.
 	answered   heightRequest
 	nextAnswer time.Duration
+	// uploadCount counts the proofs that were uploaded on request since the last signature.
+	uploadCount int
+	pausedUntil time.Duration
 	// dependentFrames need the proof of dependentHeight, which the replica may lack.
 	dependentHeight int64
 	dependentFrames []protocol.NodeFrame
@@ -149,8 +158,13 @@ func (c *Context) SendAtHeight(endpoint *Endpoint, height int64, frame protocol.
 func (c *Context) AnswerHeightRequest(endpoint *Endpoint, height int64, isFull bool) bool {
 	uploads, request := &endpoint.heights, heightRequest{height, isFull}
 	isRepeat := c.Now < uploads.nextAnswer && uploads.answered.height == height && (uploads.answered.isFull || !isFull)
-	if isRepeat || !c.sendHeightProof(endpoint, request) {
+	isCompletion := uploads.answered == heightRequest{height, false} && isFull
+	isPaused := c.Now < uploads.pausedUntil && endpoint.Upload == protocol.UploadOnDemand && !isCompletion
+	if isRepeat || isPaused || !c.sendHeightProof(endpoint, request) {
 		return false
+	}
+	if !isCompletion && c.View.CaughtUp {
+		uploads.recordUpload(c.Now, c.Random)
 	}
 	uploads.answered = request
 	uploads.nextAnswer = c.Now + RetryInterval/2
@@ -164,6 +178,21 @@ func (c *Context) AnswerHeightRequest(endpoint *Endpoint, height int64, isFull b
 		}
 	}
 	return true
+}
+
+// recordUpload varies the pause by random, so that the nodes' pauses end at different times.
+func (u *heightUploads) recordUpload(now time.Duration, random uint64) {
+	if u.uploadCount++; u.uploadCount >= freeUploadCount {
+		pause := min(minUploadPause<<min(u.uploadCount-freeUploadCount, 8), maxUploadPause)
+		u.pausedUntil = now + pause/2 + time.Duration(random%uint64(pause))
+	}
+}
+
+// ResumeUploads ends the pauses of all endpoints. It follows each signature that has arrived in time.
+func (c *Context) ResumeUploads() {
+	for _, endpoint := range c.Endpoints {
+		endpoint.heights.uploadCount, endpoint.heights.pausedUntil = 0, 0
+	}
 }
 
 // AppendBounded appends element, and drops the oldest elements beyond limit.
