@@ -14,6 +14,10 @@ const (
 	retainedHeights  = 8
 	retentionPeriod  = 10 * time.Second
 	maxRetainedBytes = 48 << 20
+	// Both limits are backlogFactor times as long while over one in backlogDivisor of its transactions is uncommitted.
+	// Every node would otherwise fetch the blocks that drain a backlog.
+	backlogFactor  = 4
+	backlogDivisor = 8
 	// A recipe names no batch that is within these margins of its expiry.
 	heightMargin = 2
 	periodMargin = 2 * time.Second
@@ -37,6 +41,8 @@ type retainedBatch struct {
 	// height and addedAt are the node's at the batch's arrival.
 	height  int64
 	addedAt time.Duration
+	// committedCount counts the transactions that the recipes of committed blocks have named.
+	committedCount int
 }
 
 // batchStore holds the transactions of recent batches.
@@ -62,7 +68,10 @@ func (s *batchStore) addBatch(added *retainedBatch) {
 	}
 	s.batchesByTag[added.tag], s.queue = added, append(s.queue, added)
 	s.byteCount += added.byteCount
-	s.expireBatches(added.height, added.addedAt)
+	for s.byteCount > maxRetainedBytes {
+		s.forgetBatch(s.queue[0])
+		s.queue[0], s.queue = nil, s.queue[1:]
+	}
 }
 
 func (s *batchStore) hasBatchSince(start time.Duration) bool {
@@ -85,26 +94,43 @@ func (s *batchStore) omitLostRuns(segments []segment, recipeAge, now time.Durati
 	return hasOmitted
 }
 
+// recordCommit takes the recipe of a committed block.
+func (s *batchStore) recordCommit(recipe []byte) {
+	segments, _, _ := decodeRecipe(recipe) // A false recipe costs only a fetch.
+	for _, next := range segments {
+		if source := s.batchesByTag[next.tag]; next.kind == segmentRun && source != nil {
+			source.committedCount += next.count
+		}
+	}
+}
+
 func (b *retainedBatch) isExpired(height int64, now time.Duration) bool {
-	return height-b.height > retainedHeights && now-b.addedAt > retentionPeriod
+	factor := int64(1)
+	if backlogDivisor*(len(b.transactions)-b.committedCount) > len(b.transactions) {
+		factor = backlogFactor
+	}
+	return height-b.height > factor*retainedHeights && now-b.addedAt > time.Duration(factor)*retentionPeriod
+}
+
+func (s *batchStore) forgetBatch(removed *retainedBatch) {
+	s.byteCount -= removed.byteCount
+	delete(s.batchesByTag, removed.tag)
 }
 
 func (s *batchStore) expireBatches(height int64, now time.Duration) {
-	for len(s.queue) > 0 && (s.byteCount > maxRetainedBytes || s.queue[0].isExpired(height, now)) {
-		oldest := s.queue[0]
-		s.queue[0], s.queue = nil, s.queue[1:]
-		s.byteCount -= oldest.byteCount
-		delete(s.batchesByTag, oldest.tag)
-	}
+	s.queue = slices.DeleteFunc(s.queue, func(held *retainedBatch) bool {
+		isExpired := held.isExpired(height, now)
+		if isExpired {
+			s.forgetBatch(held)
+		}
+		return isExpired
+	})
 }
 
-// listNameableBatches returns the batches that other nodes still retain, oldest first.
+// listNameableBatches returns the batches that other nodes still retain, oldest first. It omits those that are
+// committed entirely.
 func (s *batchStore) listNameableBatches(height int64, now time.Duration) []*retainedBatch {
-	first := slices.IndexFunc(s.queue, func(held *retainedBatch) bool {
-		return !held.isExpired(height+heightMargin, now+periodMargin)
+	return slices.DeleteFunc(slices.Clone(s.queue), func(held *retainedBatch) bool {
+		return held.committedCount == len(held.transactions) || held.isExpired(height+heightMargin, now+periodMargin)
 	})
-	if first < 0 {
-		return nil
-	}
-	return s.queue[first:]
 }

@@ -101,6 +101,9 @@ func New(m *mesh.Mesh, feeds *feed.Feeds, node Node) *Blocks {
 
 // SetState moves to the height after state.
 func (b *Blocks) SetState(state *chain.State) {
+	if last := b.findBlock(blockKey{state.Height, state.LastBlockID}); last != nil && state.Height >= b.height {
+		b.batches.recordCommit(last.recipe)
+	}
 	b.state, b.height = state, state.Height+1
 	b.blocks = slices.DeleteFunc(b.blocks, func(block *trackedBlock) bool {
 		return block.Height < state.Height && (block.complete == nil || b.mesh.Now() >= block.servedUntil) ||

@@ -346,9 +346,10 @@ func TestStopFetchingBlockThatIsNoLongerNeeded(t *testing.T) {
 }
 
 func TestBoundRetainedBatches(t *testing.T) {
-	store, large := batchStore{batchesByTag: map[batchTag]*retainedBatch{}}, [][]byte{make([]byte, 1<<20)}
+	store := batchStore{batchesByTag: map[batchTag]*retainedBatch{}}
+	large := slices.Repeat([][]byte{make([]byte, 1<<20/backlogDivisor)}, backlogDivisor)
 	for tag := range batchTag(100) {
-		store.addBatch(&retainedBatch{tag: tag, transactions: large})
+		store.addBatch(&retainedBatch{tag: tag, transactions: large, committedCount: backlogDivisor - 1})
 	}
 	require.Len(t, store.batchesByTag, maxRetainedBytes>>20-1)
 	store.expireBatches(retainedHeights, time.Hour)
@@ -358,6 +359,29 @@ func TestBoundRetainedBatches(t *testing.T) {
 	store.expireBatches(retainedHeights+1, retentionPeriod+1)
 	require.Empty(t, store.batchesByTag)
 	require.Zero(t, store.byteCount)
+}
+
+func TestNameBatchesOfBacklogAfterCommittedOnesHaveExpired(t *testing.T) {
+	c := newCluster(t, 15, 3, 2)
+	transactions := c.newTransactions(2000)
+	deliverBatches(transactions, c.nodes...)
+	first := c.newProposal(chain.RulesV4, transactions[:1000])
+	c.publishProposal(first)
+	c.waitForBlock(time.Second, first, c.nodes[1:]...)
+	c.state.LastBlockID = first.Block
+	c.setHeight(testHeight, c.nodes...)
+
+	c.Run(2 * retentionPeriod)
+	c.setHeight(testHeight+2*retainedHeights, c.nodes...)
+	require.Len(t, c.nodes[1].blocks.batches.queue, 20)
+	late := c.moveProposal(c.newProposal(chain.RulesV4, transactions[1000:]), testHeight+2*retainedHeights+1, 0)
+	c.publishProposal(late)
+	c.waitForBlock(time.Second, late, c.nodes[1:]...)
+	require.Zero(t, c.partCount)
+
+	c.Run(backlogFactor * retentionPeriod)
+	c.setHeight(testHeight+backlogFactor*retainedHeights, c.nodes...)
+	require.Empty(t, c.nodes[1].blocks.batches.queue)
 }
 
 func TestRequestEachPartOnceBehindLongQueue(t *testing.T) {
