@@ -165,7 +165,7 @@ func (l *ledger) acceptItem(accepted *item, price lane.Price) {
 
 // needsLane takes the pending item with a submission's hash, or nil.
 func (l *ledger) needsLane(known *item) bool {
-	return known == nil || !l.link.hasNonces || known.firstBatch == nil || l.getAge(known) >= sharedBlocks
+	return known == nil || !l.link.hasNonces || known.firstBatch == nil || l.clock-known.lastSentAt >= sharedBlocks
 }
 
 // markLocal leaves marked suspended.

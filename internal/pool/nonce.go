@@ -119,7 +119,7 @@ func (n *noncePool) receiveDeliveries() {
 				known := n.byHash.findItem(hashes[index])
 				if known != nil {
 					known.markDelivered(delivered.source, n.clock)
-					known.isRepeated = true
+					known.isRepeated, known.passCount = true, 0
 				} else if !n.isFull() && (areObsolete == nil || !areObsolete[index]) {
 					added := n.addItem(transaction, hashes[index])
 					added.markDelivered(delivered.source, n.clock)

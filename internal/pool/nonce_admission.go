@@ -50,41 +50,54 @@ func (n *noncePool) admitTransactions(
 
 func (n *noncePool) admitBatch(transactions [][]byte, minPrice lane.Price) []Result {
 	results, hashes := make([]Result, len(transactions)), hashTransactions(transactions)
-	var unchecked [][]byte
+	admissions := make([]fastpath.Admission, len(transactions))
+	var unverified [][]byte
 	var indexes []int
 	n.receiveDeliveries()
 	n.mutex.Lock()
 	minPrice = max(minPrice, n.backlogPrice)
 	for index, transaction := range transactions {
 		results[index].Err = n.precheckSubmission(transaction, hashes[index])
-		if results[index].Err == nil && n.needsLane(n.byHash.findItem(hashes[index])) {
+		known := n.byHash.findItem(hashes[index])
+		if results[index].Err == nil && n.needsLane(known) {
 			results[index].Err = n.precheckPrice(transaction, minPrice)
 		}
-		if results[index].Err == nil {
-			unchecked, indexes = append(unchecked, transaction), append(indexes, index)
+		switch {
+		case results[index].Err != nil:
+		case known != nil && known.isVerified: // Clients that wait for a commit repeat their transactions at other nodes.
+			admissions[index] = n.recheckTransactions(transactions[index : index+1])[0]
+		default:
+			unverified, indexes = append(unverified, transaction), append(indexes, index)
 		}
 	}
 	checkedHeight := n.height
+	// After the refusal of a fee, a gap is expected, and the index of all items would only delay the answer.
+	needsIndex := !slices.ContainsFunc(results, func(result Result) bool { return errors.Is(result.Err, ErrCongested) })
 	n.mutex.Unlock()
 
-	admissions, isIndexed := n.application.CheckTransactions(unchecked), false
-	virtual.Charge(virtual.AcceptedTransaction, len(unchecked))
+	for offset, admission := range n.application.CheckTransactions(unverified) {
+		admissions[indexes[offset]] = admission
+	}
+	virtual.Charge(virtual.AcceptedTransaction, len(unverified))
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for offset, index := range indexes {
-		admit := func() Result {
-			if admissions[offset].Code == abcitypes.CodeTypeOK && n.height != checkedHeight {
-				admissions[offset] = n.recheckTransactions(unchecked[offset : offset+1])[0]
-			}
-			return n.admitTransaction(transactions[index], hashes[index], &admissions[offset], minPrice > 0)
+	for index := range transactions {
+		if results[index].Err != nil {
+			continue
 		}
-		if results[index] = admit(); errors.Is(results[index].Err, ErrNonceGap) && !isIndexed {
+		admit := func() Result {
+			if admissions[index].Code == abcitypes.CodeTypeOK && n.height != checkedHeight {
+				admissions[index] = n.recheckTransactions(transactions[index : index+1])[0]
+			}
+			return n.admitTransaction(transactions[index], hashes[index], &admissions[index], minPrice > 0)
+		}
+		if results[index] = admit(); errors.Is(results[index].Err, ErrNonceGap) && needsIndex {
 			// Another origin may have filled the gap.
 			n.mutex.Unlock()
 			n.indexAllItems()
 			n.mutex.Lock()
-			results[index], isIndexed = admit(), true
+			results[index], needsIndex = admit(), false
 		}
 	}
 	return results

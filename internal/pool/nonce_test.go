@@ -362,6 +362,14 @@ func TestReplicatedDuplicateCrossesNoLaneUntilOverdue(t *testing.T) {
 	require.Equal(t, []string{"3 0 0"}, listEntryTexts(node.takeEntries()), "an old copy proves nothing")
 }
 
+func TestRepeatedTransactionIsVerifiedOnce(t *testing.T) {
+	node, application := openNonceNode(t)
+	node.deliverTexts(1, "1 0 0")
+	node.requireReap("1 0 0")
+	require.ErrorIs(t, node.submitText("1 0 0").Err, ErrDuplicate)
+	require.EqualValues(t, 1, application.verifiedCount.Load())
+}
+
 func TestHalfFullPoolEvictsGapsAndLowFeesOfOtherOrigins(t *testing.T) {
 	const size, maxBlockBytes = 5000, 16_000
 	node, _ := openNonceNode(t, func(options *Options) { options.MaxBytes = maxBlockBytes })

@@ -16,6 +16,9 @@ import (
 // gapLifetimeBlocks is how long an item waits behind a nonce gap, unless it was suspended.
 const gapLifetimeBlocks = 60
 
+// minPassCount blocks in which an item could have been precede its resend. Fewer proposers may just have restarted.
+const minPassCount = 3
+
 func (n *noncePool) skipBlocks(state *chain.State) {
 	n.applyBlock(state, Block{}, false)
 }
@@ -27,10 +30,11 @@ func (n *noncePool) applyBlock(state *chain.State, block Block, isCurrent bool) 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.startBlock(state, isCurrent)
-	blockBytes := 0
+	if isCurrent {
+		n.countPasses(block)
+	}
 	n.byHash.prefetchItems(block.Hashes)
 	for index, hash := range block.Hashes {
-		blockBytes += len(block.Transactions[index])
 		found := n.byHash.findItem(hash)
 		if found != nil && n.application.ClassifyCode(block.Results[index].Code) != fastpath.ClassSkipped {
 			n.commitItem(found)
@@ -40,7 +44,7 @@ func (n *noncePool) applyBlock(state *chain.State, block Block, isCurrent bool) 
 	n.dropObsolete()
 	n.advanceAccounts()
 	n.evictExcess()
-	if n.overdueBytes = max(blockBytes/2, n.maxBlockBytes/16); isCurrent {
+	if isCurrent {
 		n.resubmitOverdue()
 	}
 	n.finishBlock(state, isCurrent)
@@ -140,11 +144,37 @@ func (n *noncePool) evictExcess() {
 	}
 }
 
-// resubmitOverdue moves the old local items that a block of overdueBytes would take to the end of the node's stream.
-// Unlike a resend, that competes for full lanes by price.
+// countPasses precedes the removal of the block's transactions. Afterwards, the next ones of a backlog that blocks
+// take in order would look passed over.
+func (n *noncePool) countPasses(block Block) {
+	blockBytes := 0
+	for _, transaction := range block.Transactions {
+		blockBytes += len(transaction)
+	}
+	n.overdueBytes = max(blockBytes/2, n.maxBlockBytes/16)
+	isOld := func(pending *item) bool {
+		return pending.isDelivered && !pending.isRemoved && pending.rank != gapRank &&
+			n.clock-pending.lastSentAt > minResendBlocks-minPassCount
+	}
+	if !slices.ContainsFunc(n.items, isOld) {
+		return
+	}
+	for _, selected := range n.selectItems(n.overdueBytes, nil) {
+		if isOld(selected) {
+			selected.passCount = min(selected.passCount+1, 2*minPassCount)
+		}
+	}
+}
+
+// resubmitOverdue moves the old local items that blocks have passed over to the end of the node's stream. Unlike a
+// resend, that competes for full lanes by price. A node that has not sent an item itself lets the first origin do it.
 func (n *noncePool) resubmitOverdue() {
 	isOverdue := func(pending *item) bool {
-		return pending.isSubmitted() && pending.isDelivered && pending.rank != gapRank &&
+		passCount := uint8(minPassCount)
+		if pending.local != nil && pending.local.sequence == 0 {
+			passCount *= 2
+		}
+		return pending.isSubmitted() && pending.passCount >= passCount && pending.rank != gapRank &&
 			n.clock-pending.local.submittedAt >= max(minResendBlocks, pending.local.submittedAt-pending.addedAt)
 	}
 	if !slices.ContainsFunc(n.localItems, isOverdue) {

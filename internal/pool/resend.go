@@ -90,7 +90,7 @@ func (n *noncePool) listOverdue(context.Context) (overdue [][]*item, height int6
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	isDue := func(pending *item) bool {
-		return pending.local == nil && pending.rank != gapRank && n.isOverdue(pending)
+		return pending.local == nil && pending.rank != gapRank && pending.passCount >= minPassCount && n.isOverdue(pending)
 	}
 	if !slices.ContainsFunc(n.items, isDue) {
 		return nil, n.height

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +57,21 @@ func TestLiveOriginSuppressesTheResendsOfOtherNodes(t *testing.T) {
 		}
 		require.Equal(t, []int{6, 12, 24, 48, 96}, resendHeights)
 	})
+}
+
+// Each block takes the next part of the backlog.
+func TestBacklogThatBlocksTakeIsNotResent(t *testing.T) {
+	origin, _ := openNonceNode(t)
+	follower, _ := openNonceNode(t)
+	const blockCount, countPerBlock = maxHolderTimeout + 5, 5
+	var texts []string
+	for index := range blockCount * countPerBlock {
+		texts = append(texts, padText(60_000, index, 0, 0))
+	}
+	follower.deliverEntries(origin.acceptAll(texts...)...)
+	for block := range slices.Chunk(texts, countPerBlock) {
+		require.Zero(t, len(origin.commitAndResend(block...))+len(follower.commitAndResend(block...)))
+	}
 }
 
 func TestFewOfManyHoldersResend(t *testing.T) {
