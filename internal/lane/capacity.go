@@ -1,6 +1,9 @@
 package lane
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
 	// maxSavedBlockCount bounds what the lanes seal in a halt.
@@ -14,6 +17,8 @@ const (
 	// The rate limit falls to no less than maxDecrease of the peak rate, and then not again for drainTime.
 	maxDecrease = 0.85
 	drainTime   = time.Second
+	// A limit far above the calm rate first falls only to calmMargin times that, since a failover also causes a lag.
+	calmMargin = 1.25
 	// peakDecay of the peak rate remains after a tick.
 	peakDecay = 0.9
 	// It rises by minIncrease in a tick. That grows by increaseGrowth with each tick whose lag is below calmLag of the
@@ -44,6 +49,8 @@ type capacity struct {
 	committedAt time.Duration
 	// meanInterval is the moving average of the time between commits, in block intervals of at least a second.
 	meanInterval float64
+	// slowBits has a bit for each recent commit that took over slowInterval, the latest lowest.
+	slowBits uint8
 	// laneCount is the number of open lanes, and at least 1.
 	laneCount int
 	// concentration is the number of shares that each lane may seal, and at least 1.
@@ -69,6 +76,8 @@ type capacity struct {
 	observedBytes int
 	// peakRate is the decaying maximum of observedRate. A lag shows a second or more after the rate that has caused it.
 	peakRate float64
+	// calmRate is the moving average of the rate in the ticks without an excessive load or lag.
+	calmRate float64
 }
 
 func (c *capacity) getConfiguredRate() float64 {
@@ -83,6 +92,11 @@ func (c *capacity) isNearlyFull() bool { return c.observedRate > targetLoad*c.ra
 // isOutlier reports whether the other owners seal far more than rateLimit, as if only this node's links lose packets.
 func (c *capacity) isOutlier() bool { return c.observedRate > outlierFactor*c.rateLimit }
 
+// isLosingPace needs two slow commits among the last three, since a failover causes one.
+func (c *capacity) isLosingPace() bool {
+	return c.meanInterval > slowInterval && bits.OnesCount8(c.slowBits&0b111) >= 2
+}
+
 func (c *capacity) hasCommit() bool { return c.commit.BlockInterval > 0 }
 
 func (c *capacity) isHalted(now time.Duration) bool {
@@ -93,6 +107,9 @@ func (c *capacity) applyCommit(commit Commit, now time.Duration) {
 	isFirst := !c.hasCommit()
 	interval := min(float64(now-c.committedAt)/float64(max(commit.BlockInterval, time.Second)), maxSavedBlockCount)
 	c.commit, c.committedAt = commit, now
+	if c.slowBits <<= 1; interval > slowInterval {
+		c.slowBits++
+	}
 	c.meanInterval += (interval - c.meanInterval) / intervalSmoothingCount
 	if isFirst {
 		c.rateLimit = min(c.getConfiguredRate(), initialRateLimit)
@@ -114,9 +131,18 @@ func (c *capacity) updateRates(measured strain, now time.Duration) {
 	c.isLate = measured.medianLag > 1
 	switch excess := max(measured.load/targetLoad, measured.medianLag); {
 	case measured.load <= maxLoad && !c.isLate:
+		c.calmRate += (rate - c.calmRate) / lagSmoothingTicks
 		c.rateLimit *= 1 + min(max(targetLoad-measured.load, 0)/2, c.increase*(1-measured.medianLag))
+	case rate > outlierFactor*c.rateLimit: // The queues from before the last decrease are draining.
 	case now >= c.drainsUntil && c.observedRate >= minRateLimit/2: // A lower rate is not the cause.
-		c.rateLimit, c.drainsUntil = min(c.rateLimit, c.peakRate)*max(1/excess, maxDecrease), now+drainTime
+		lowered := min(c.rateLimit, c.peakRate) * max(1/excess, maxDecrease)
+		if firstStep := calmMargin * c.calmRate; firstStep < maxDecrease*c.rateLimit {
+			lowered = max(lowered, firstStep)
+		}
+		c.rateLimit, c.drainsUntil = lowered, now+drainTime
+	}
+	if measured.ownLag > 1 { // The other owners' reports wait in the same queues.
+		c.rateLimit = min(c.rateLimit, max(maxDecrease*c.peakRate, calmMargin*c.calmRate))
 	}
 	c.rateLimit = min(max(c.rateLimit, minRateLimit), max(initialRateLimit, 2*c.observedRate), c.getConfiguredRate(),
 		c.congestedRate)

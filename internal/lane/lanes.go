@@ -60,7 +60,9 @@ func (l *Lanes) IsPaused() bool { return l.table.sites.isPaused }
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
 	l.table.updatePause()
-	l.table.capacity.updateRates(l.table.measureStrain(), l.table.mesh.Now())
+	measured := l.table.measureStrain()
+	l.owner.reportLag(measured.ownLag)
+	l.table.capacity.updateRates(measured, l.table.mesh.Now())
 	l.origin.quota.handleTick(!l.table.capacity.isNearlyFull())
 	l.checkCongestion()
 	l.owner.updateOwnership()

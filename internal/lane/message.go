@@ -50,7 +50,9 @@ type batchHeader struct {
 	SealedAt time.Duration
 	// IsClosing is set once the lane takes no more submissions.
 	IsClosing bool
-	Queues    [classCount]queueState
+	// LagPercent is how late the median lane arrives at the owner, in percent of its target.
+	LagPercent uint8
+	Queues     [classCount]queueState
 }
 
 type submissionHeader struct {

@@ -20,8 +20,9 @@ const (
 	// maxSubmitPeriod bounds it in a slowdown. Each submission costs about five packets and two signature operations.
 	maxSubmitPeriod = 300 * time.Millisecond
 	// An origin refuses a transaction if those of its own that wait for a lane and pay as much or more would fill all
-	// lanes for maxBacklogDelay. Entries leave in order, so it refuses any price once its incomplete ones have waited for
-	// maxOutboxDelay, or would fill all lanes for as long. In a halt, only maxBacklogBytes bounds them.
+	// lanes for maxBacklogDelay. Entries leave in order, so it refuses any price once entries have waited for an owner for
+	// maxOutboxDelay, or the incomplete ones would fill all lanes for as long.
+	// In a halt, only maxBacklogBytes bounds them.
 	maxBacklogDelay = 500 * time.Millisecond
 	maxOutboxDelay  = 2 * time.Second
 	maxBacklogBytes = 32 << 20
@@ -90,21 +91,30 @@ func (o *origin) isLanePending() bool {
 		(now < o.capacity.committedAt+maxCommitAge || o.sites.hasNewPeer())
 }
 
+// countOverdueBytes returns the size of the entries that no owner has taken within maxOutboxDelay, outside a halt.
+func (o *origin) countOverdueBytes() (byteCount int) {
+	for _, entry := range o.entries {
+		if o.mesh.Now()-max(entry.addedAt, o.haltedAt) <= maxOutboxDelay {
+			break
+		}
+		if !entry.wasQueued {
+			byteCount += len(entry.Encoded)
+		}
+	}
+	return byteCount
+}
+
 // checkBacklog returns ErrBacklogFull if a further transaction would wait too long, whatever it pays.
 func (o *origin) checkBacklog() error {
 	now, byteCount, maxBytes := o.mesh.Now(), o.byteCount+o.unsealedBytes, maxBacklogBytes
-	var delay time.Duration
 	if !o.capacity.isHalted(now) {
 		maxBytes = min(maxBytes, int(o.capacity.rateLimit*maxOutboxDelay.Seconds()))
-		if o.byteCount >= minBulkBytes { // A few lost entries delay no other.
-			delay = now - max(o.entries[0].addedAt, o.haltedAt)
-		}
 	}
-	switch backupDelay := now - o.unconfirmedSince; {
+	switch overdueBytes, backupDelay := o.countOverdueBytes(), now-o.unconfirmedSince; {
 	case byteCount >= maxBytes:
 		return fmt.Errorf("%w for a lane: they have %d bytes, limit is %d", ErrBacklogFull, byteCount, maxBytes)
-	case delay > maxOutboxDelay:
-		return fmt.Errorf("%w for a lane: the oldest for %v, limit is %v", ErrBacklogFull, delay, maxOutboxDelay)
+	case overdueBytes >= minBulkBytes: // A few lost submissions delay no new one.
+		return fmt.Errorf("%w for a lane: %d bytes are older than %v", ErrBacklogFull, overdueBytes, maxOutboxDelay)
 	case backupDelay > maxBackupDelay:
 		return fmt.Errorf("%w for a backup: the oldest for %v, limit is %v", ErrBacklogFull, backupDelay, maxBackupDelay)
 	}

@@ -136,3 +136,21 @@ func TestRisingPricesLeaveBoundedOutbox(t *testing.T) {
 		t.Fatalf("%d of %d transactions are admitted, expected about half", count, len(records))
 	}
 }
+
+func TestLateEchoEndsTheAvoidanceOfItsLane(t *testing.T) {
+	c := startChain(t, chainOptions{powers: followerPowers, siteCount: 5})
+	origin := c.nodes[4]
+	submitted := origin.submitNew(testTransactionBytes, 1)
+	c.waitUntil(time.Second, "a submission", func() bool { return len(origin.origin.entries) > 0 })
+	lane := origin.origin.entries[0].lane
+	for _, node := range c.nodes {
+		if node.ID == lane.Lane.Owner {
+			node.owner.flushedAt = node.Mesh.Now() + 2*echoTimeout
+		}
+	}
+	c.waitUntil(2*echoTimeout, "a timeout", func() bool { return lane.avoidedUntil > origin.Mesh.Now() })
+	c.Run(2*echoTimeout + refusalPenalty)
+	if submitted.committedAt == 0 || lane.avoidedUntil > origin.Mesh.Now() {
+		t.Fatalf("committedAt is %v and avoidedUntil %v, expected both past", submitted.committedAt, lane.avoidedUntil)
+	}
+}

@@ -26,7 +26,7 @@ const (
 	// that is below the 3 s for which such a node goes back.
 	echoLifetime = 2 * time.Second
 	// A lane is avoided for refusalPenalty after a refusal, and for timeoutPenalty after a timeout. A late acknowledgement
-	// counts as a refusal.
+	// or echo counts as a refusal.
 	timeoutPenalty = 30 * time.Second
 	refusalPenalty = time.Second
 )
@@ -49,6 +49,8 @@ type outgoingEntry struct {
 	echoedAt time.Duration
 	// isAcknowledged is set while an owner in another site, where there is one, holds the entry.
 	isAcknowledged, isComplete bool
+	// wasQueued is set once any owner has taken the entry.
+	wasQueued bool
 }
 
 func (e *outgoingEntry) isAwaitingReply() bool { return e.digest != chain.Hash{} }
@@ -108,7 +110,7 @@ func (o *outbox) expireSubmissions(isCutOff bool) (hasExpired bool) {
 			entry.waitingSince, entry.timeoutCount = now, 0
 		} else if now >= entry.waitingSince+o.computeTimeout(entry) {
 			if !entry.isAwaitingReply() {
-				entry.timeoutCount = min(entry.timeoutCount+1, maxTimeoutCount)
+				entry.timeoutCount, entry.lane.lateEntry = min(entry.timeoutCount+1, maxTimeoutCount), entry.ID
 			} else if now > entry.lane.lateReplyDueAt+2*maxReplyDelay || entry.lane.lateDigest == (chain.Hash{}) {
 				entry.lane.lateDigest, entry.lane.lateReplyDueAt = entry.digest, entry.waitingSince+entry.transferTime
 			}
@@ -173,6 +175,7 @@ func (o *outbox) sendSubmission(lane candidate, outgoing []*outgoingEntry, price
 		for _, entry := range outgoing {
 			entry.lane, entry.digest, entry.queueDelay = lane.laneView, digest, queueDelay
 			entry.waitingSince, entry.transferTime = o.mesh.Now(), transferTime
+			entry.wasQueued = entry.wasQueued || !entry.isAwaitingReply()
 		}
 	}
 	return isSent
@@ -198,6 +201,7 @@ func (o *outbox) applyReply(lane *laneView, reply replyHeader) {
 	}
 	o.replyDelay = max(o.replyDelay*7/8, min(now-dueAt, maxReplyDelay))
 	for _, entry := range answered {
+		entry.wasQueued = entry.wasQueued || isQueued
 		if entry.digest, entry.isAcknowledged, entry.waitingSince = (chain.Hash{}), isCopySufficient, now; !isQueued {
 			lane.avoidedUntil = max(lane.avoidedUntil, now+refusalPenalty)
 			entry.detachLane()
@@ -207,9 +211,13 @@ func (o *outbox) applyReply(lane *laneView, reply replyHeader) {
 
 // recordEchoes reports whether any of entries is in the outbox.
 func (o *outbox) recordEchoes(source batch.Reference, entries []Entry) (hasEcho bool) {
+	lane := o.findView(source.Lane)
 	for _, entry := range entries {
+		if entry.ID == lane.lateEntry {
+			lane.lateEntry, lane.avoidedUntil = stream.ID{}, min(lane.avoidedUntil, o.mesh.Now()+refusalPenalty)
+		}
 		if outgoing := o.byID[entry.ID]; outgoing != nil {
-			outgoing.echo, outgoing.echoedAt, hasEcho = source, o.mesh.Now(), true
+			outgoing.echo, outgoing.echoedAt, outgoing.wasQueued, hasEcho = source, o.mesh.Now(), true, true
 		}
 	}
 	return hasEcho

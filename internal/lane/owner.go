@@ -38,6 +38,8 @@ type owner struct {
 	// flushedAt is the start of the last check, and occupiedAt the last time at which no lane was vacant.
 	flushedAt, occupiedAt time.Duration
 	isClosing, isChecking bool
+	// lagPercent is that of the next batch.
+	lagPercent uint8
 }
 
 func (o *owner) hasLane() bool { return o.tip.Lane != batch.LaneID{} }
@@ -86,6 +88,15 @@ func (o *owner) updateOwnership() {
 		o.heartbeat = 0
 		o.followLane(o.tip.Lane, own)
 		o.timer.Reset(0)
+	}
+}
+
+// reportLag ends the long heartbeat of an idle lane if the lag exceeds its target.
+func (o *owner) reportLag(lag float64) {
+	o.lagPercent = uint8(min(100*lag, math.MaxUint8))
+	if lag > 1 && o.hasOpenLane() && o.heartbeat > busyHeartbeat {
+		o.heartbeat = busyHeartbeat
+		o.scheduleFlush()
 	}
 }
 
@@ -138,8 +149,8 @@ func (o *owner) sealBatch() {
 	now := o.mesh.Now()
 	o.capacity.refillCredit(now)
 	entries := o.queues.takeEntries(maxEntriesBytes)
-	header := batchHeader{o.capacity.commit.Height, now, o.isClosing, o.queues.computeStates()}
-	o.header.Height, o.header.SealedAt = header.Height, now
+	header := batchHeader{o.capacity.commit.Height, now, o.isClosing, o.lagPercent, o.queues.computeStates()}
+	o.header.Height, o.header.SealedAt, o.header.LagPercent = header.Height, now, header.LagPercent
 	if len(entries) > 0 || header != o.header || now >= o.sealedAt+o.heartbeat {
 		sealed := batch.Seal(o.mesh, o.tip, encodeBatchBody(header, entries))
 		o.tip, o.header, o.sealedAt, o.heartbeat = sealed.Reference, header, now, computeHeartbeat(header, entries)

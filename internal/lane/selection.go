@@ -164,9 +164,9 @@ func (t *laneTable) findBulkLane(lanes []candidate) candidate {
 }
 
 // computeBulkCost estimates when a further submission would be accepted. A client waits for the slowest one, and with
-// packet loss each submission takes about another round trip.
+// packet loss each submission, this one included, takes about another round trip.
 func (t *laneTable) computeBulkCost(lane candidate) time.Duration {
-	roundTripCount := 2 + float64(lane.outstandingBytes)/targetSubmissionBytes
+	roundTripCount := 3 + float64(lane.outstandingBytes)/targetSubmissionBytes
 	cost := time.Duration(roundTripCount*float64(lane.roundTrip)) + t.estimateQueueDelay(lane)
 	if lane.needsEcho {
 		cost += t.computeSealPeriod() + time.Duration(roundTripCount*float64(t.sites.findReplicaRoundTrip()))

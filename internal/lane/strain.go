@@ -29,12 +29,17 @@ type strain struct {
 	load float64
 	// These tell how much later than at best the lanes arrive, in multiples of the target. The median grows with a queue
 	// at any link or core, and the mean also with packet loss on single connections.
-	medianLag, meanLag float64
+	// ownLag is this node's median, and medianLag the lowest that a quorum's medians do not exceed.
+	ownLag, medianLag, meanLag float64
 }
 
 func (t *laneTable) measureStrain() strain {
 	measured := strain{load: t.measureQuorumLoad()}
-	target, lags := t.mesh.Self.ScaleBackgroundPeriod(targetLag)+t.mesh.GetSchedulingDelay(), []float64{0}
+	target, lags := targetLag, []float64{0}
+	if !t.capacity.isLosingPace() { // On a shared host, no node's own load shows that the processors are saturated.
+		target = t.mesh.Self.ScaleBackgroundPeriod(target)
+	}
+	target += t.mesh.GetSchedulingDelay()
 	for _, view := range t.listOpenLanes() {
 		if t.mesh.Now()-view.heardAt <= tickInterval { // The last sample of an idle lane precedes a burst.
 			lags = append(lags, float64(min(view.lag, maxLagSample))/float64(target))
@@ -46,11 +51,31 @@ func (t *laneTable) measureStrain() strain {
 			measured.meanLag += lag / float64(len(lags))
 		}
 	}
-	measured.medianLag = lags[(len(lags)-1)/2]
+	measured.ownLag, measured.medianLag = lags[(len(lags)-1)/2], t.findQuorumLag()
 	if t.isChainWaitingForLanes() {
 		measured.medianLag = max(measured.medianLag, 1/maxDecrease)
 	}
 	return measured
+}
+
+// findQuorumLag returns the highest report of the owners if they are no quorum. Each owner also stands for a part of
+// the power without a lane. An owner cannot go by its own lag, which its own lane does not cause.
+func (t *laneTable) findQuorumLag() float64 {
+	var reports []mesh.Sample[uint8]
+	remainingPower, highest := t.mesh.Self.TotalPower, uint8(0)
+	for _, view := range t.listOpenLanes() {
+		report := mesh.Sample[uint8]{Value: view.header.LagPercent}
+		for _, stake := range view.stakes {
+			report.Power += stake.Power
+		}
+		reports, remainingPower, highest = append(reports, report), remainingPower-report.Power, max(highest, report.Value)
+	}
+	part := max(remainingPower, 0) / int64(max(len(reports), targetLaneCount))
+	for index := range reports {
+		reports[index].Power, remainingPower = reports[index].Power+part, remainingPower-part
+	}
+	reports = append(reports, mesh.Sample[uint8]{Value: highest, Power: max(remainingPower, 0)})
+	return float64(mesh.FindQuantile(reports, mesh.QuorumShare)) / 100
 }
 
 // isChainWaitingForLanes is false while the chain keeps its pace, so a minority cannot lower the rate by its reports.

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -40,4 +41,64 @@ func TestOriginsOwnLoadRefusesNothingWhileLanesHaveRoom(t *testing.T) {
 	}
 	require.Less(t, busy.table.capacity.rateLimit, initialRateLimit/2.0)
 	require.Equal(t, len(records), countAdmitted(records))
+}
+
+// The thin nodes have links of 400 KB/s, and clients offer 600 KB/s.
+func TestAllOwnersFollowTheLagOfAQuorum(t *testing.T) {
+	for thinCount, isLowered := range map[int]bool{2: false, 4: true} {
+		c := startChain(t, chainOptions{seed: 1, powers: listEqualPowers(9)})
+		for _, node := range c.nodes[9-thinCount:] {
+			node.DownlinkRate = 400e3
+		}
+		c.offerLoad(c.nodes[:5], 3000, 6*time.Second)
+		for index, node := range c.nodes[:5] {
+			limit := node.table.capacity.rateLimit
+			require.Equal(t, isLowered, limit < 800e3, "thinCount=%d: node %d has a limit of %.0f", thinCount, index, limit)
+		}
+	}
+}
+
+func TestLongerPathsLowerRateLimitOnlyForAWhile(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(6), siteCount: 6})
+	c.offerLoad(c.nodes, 2000, 2*time.Second)
+	for index, node := range c.Nodes {
+		for _, other := range c.Nodes[:index] {
+			c.Connect(node, other, 400*time.Millisecond)
+		}
+	}
+	c.offerLoad(c.nodes, 2000, 20*time.Second)
+	records := c.offerLoad(c.nodes, 2000, 2*time.Second)
+	require.Equal(t, len(records), countAdmitted(records))
+}
+
+func TestSlowdownExcusesLagOnlyWhileChainKeepsPace(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4)})
+	c.offerLoad(c.nodes, 500, time.Second)
+	table := c.nodes[0].table
+	table.mesh.Self.Slowdown = 3
+	for _, view := range table.views {
+		view.lag = 2 * targetLag
+	}
+	for slowCount := range 3 {
+		require.Equal(t, slowCount == 2, table.measureStrain().ownLag > 1, "slowCount=%d", slowCount)
+		table.capacity.applyCommit(c.commit, table.capacity.committedAt+2*time.Second)
+	}
+}
+
+func TestFirstDecreaseStaysAboveTheCalmRate(t *testing.T) {
+	const rate = 600 << 10
+	limits := capacity{congestedRate: math.Inf(1)}
+	limits.applyCommit(Commit{CapacityBytes: 4 << 20, BlockInterval: time.Second}, 0)
+	var now time.Duration
+	runTicks := func(count int, lag float64) {
+		for range count {
+			limits.observedBytes, now = rate/int(time.Second/tickInterval), now+tickInterval
+			limits.updateRates(strain{medianLag: lag}, now)
+		}
+	}
+	runTicks(40, 0)
+	runTicks(2, 2)
+	require.InEpsilon(t, calmMargin*rate, limits.rateLimit, 0.02)
+	runTicks(1, 2)
+	require.Less(t, limits.rateLimit, float64(rate))
 }

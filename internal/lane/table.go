@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/stream"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	// maxFollowedCount leaves room for lanes that open or close, and maxLanesPerKey for a restart.
 	maxFollowedCount = 40
 	maxLanesPerKey   = 2
-	// An owner seals a batch within busyHeartbeat of one with entries or a queue, and otherwise within idleHeartbeat.
+	// An owner seals a batch within busyHeartbeat of one with entries, a queue or a lag, and else within idleHeartbeat.
 	busyHeartbeat = 500 * time.Millisecond
 	idleHeartbeat = 2 * time.Second
 	// A silent lane is replaced after laneTimeout, and dropped after dropTimeout.
@@ -47,6 +48,8 @@ const (
 	rateTolerance = 4
 	// Two clocks drift apart by less than the elapsed time over driftDivisor.
 	driftDivisor = 2000
+	// At a minimal rate, a lag is that of a longer path. It then fades by the elapsed time over fadeDivisor.
+	fadeDivisor = 10
 )
 
 // laneView is what a node knows of a lane that it follows.
@@ -66,13 +69,15 @@ type laneView struct {
 	// outstandingBytes have been submitted by this node, which prefers other lanes until avoidedUntil.
 	outstandingBytes int
 	avoidedUntil     time.Duration
+	// lateEntry is the last one whose echo has timed out.
+	lateEntry stream.ID
 	// lateDigest is that of a submission whose reply has timed out, or zero. The reply was due at lateReplyDueAt.
 	lateDigest     chain.Hash
 	lateReplyDueAt time.Duration
 }
 
 func computeHeartbeat(header batchHeader, entries []Entry) time.Duration {
-	if len(entries) == 0 && header.Queues == [classCount]queueState{} {
+	if len(entries) == 0 && header.Queues == [classCount]queueState{} && header.LagPercent <= 100 {
 		return idleHeartbeat
 	}
 	return busyHeartbeat
@@ -256,7 +261,11 @@ func (t *laneTable) recordBatch(view *laneView, header batchHeader, entries []En
 		return fmt.Errorf("lane exceeds %.0f bytes/s by %d bytes, limit is %d", maxRate, view.excessBytes, limit)
 	}
 	offset := now - header.SealedAt
-	if view.clockOffset += (now - view.heardAt) / driftDivisor; view.heartbeat == 0 || offset < view.clockOffset {
+	divisor := time.Duration(driftDivisor)
+	if t.capacity.observedRate < outlierFactor*minRateLimit {
+		divisor = fadeDivisor
+	}
+	if view.clockOffset += (now - view.heardAt) / divisor; view.heartbeat == 0 || offset < view.clockOffset {
 		view.clockOffset = offset
 	}
 	view.lag = offset - view.clockOffset
