@@ -77,6 +77,7 @@ func (s *Store) CommitBlock(entry Entry) error {
 			s.recordUnconfirmedEvents(active, height)
 		}
 		s.mutex.Unlock()
+		s.evictOldSegment(height)
 		if s.fileSize < s.segmentSize && height-active.firstHeight+1 < maxSegmentCommits {
 			return nil
 		}
