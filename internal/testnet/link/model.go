@@ -138,7 +138,8 @@ type eventQueue struct {
 
 func (q *eventQueue) addEvent(due time.Duration, handle func(time.Duration)) {
 	q.lastSequence++
-	heap.Push(q, event{due, q.lastSequence, handle})
+	q.events = append(q.events, event{due, q.lastSequence, handle}) // heap.Push would allocate.
+	heap.Fix(q, len(q.events)-1)
 }
 
 func (q *eventQueue) getNextTime() time.Duration {

@@ -26,6 +26,9 @@ type scheduler struct {
 	closing map[*connection]bool
 	// wakeTime is the timer's expiry. It stays in the past until run has finished its pass.
 	wakeTime time.Duration
+	// applySetting passes setting to the timer. Both are fields, so that arming allocates nothing.
+	setting      unix.ItimerSpec
+	applySetting func(descriptor uintptr)
 }
 
 // readMonotonicClock reads CLOCK_MONOTONIC without a system call. Package time hides its value,
@@ -46,6 +49,7 @@ func newScheduler(config Config) (*scheduler, error) {
 	if s.raw, err = s.timer.SyscallConn(); err != nil {
 		return nil, fmt.Errorf("access timerfd: %w", err)
 	}
+	s.applySetting = s.setTimer
 	go s.run()
 	return s, nil
 }
@@ -69,15 +73,17 @@ func (s *scheduler) updateModel(update func(now time.Duration)) {
 
 func (s *scheduler) armTimer(delay time.Duration) {
 	// A zero value would disarm the timer.
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
+	s.setting.Value = unix.NsecToTimespec(int64(max(delay, 1)))
 	// Control fails only after the timer is closed, when nothing is delivered any more.
-	_ = s.raw.Control(func(descriptor uintptr) {
-		// A raw call does not wake the runtime's monitor thread.
-		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		if errno != 0 {
-			panic(fmt.Sprintf("arm timerfd for %v: %v", delay, errno))
-		}
-	})
+	_ = s.raw.Control(s.applySetting)
+}
+
+// setTimer uses a raw call, which does not wake the runtime's monitor thread.
+func (s *scheduler) setTimer(descriptor uintptr) {
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&s.setting)), 0, 0, 0)
+	if errno != 0 {
+		panic(fmt.Sprintf("arm timerfd for %v: %v", time.Duration(s.setting.Value.Nano()), errno))
+	}
 }
 
 func (s *scheduler) close() error {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,13 +16,19 @@ const (
 
 // freeChunks holds empty chunks. They stand for kernel memory, so they are mapped outside the Go heap,
 // where the garbage collector's headroom would double them. Only written pages are resident.
-var freeChunks = make(chan []byte, maxFreeChunks)
+// It is a stack, because the last chunk is the likeliest to be in the cache.
+var freeChunks struct {
+	mutex  sync.Mutex
+	chunks [][]byte
+}
 
 func acquireChunk() ([]byte, error) {
-	select {
-	case chunk := <-freeChunks:
+	freeChunks.mutex.Lock()
+	defer freeChunks.mutex.Unlock()
+	if last := len(freeChunks.chunks) - 1; last >= 0 {
+		chunk := freeChunks.chunks[last]
+		freeChunks.chunks = freeChunks.chunks[:last]
 		return chunk, nil
-	default:
 	}
 	chunk, err := unix.Mmap(-1, 0, chunkSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
@@ -31,9 +38,11 @@ func acquireChunk() ([]byte, error) {
 }
 
 func releaseChunk(chunk []byte) {
-	select {
-	case freeChunks <- chunk[:0]:
-	default:
+	freeChunks.mutex.Lock()
+	defer freeChunks.mutex.Unlock()
+	if len(freeChunks.chunks) < maxFreeChunks {
+		freeChunks.chunks = append(freeChunks.chunks, chunk[:0])
+	} else {
 		_ = unix.Munmap(chunk[:chunkSize]) // fails only for memory that Mmap did not return
 	}
 }
