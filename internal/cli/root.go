@@ -11,16 +11,21 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
 // Main runs the command line and returns the exit code. SIGINT, SIGTERM and SIGHUP cancel the
 // command's context; a second signal ends the process.
 func Main() int {
+	root := newRootCommand()
+	if startsAdaptiveNode(root, os.Args[1:]) {
+		platform.RelaxMonitorThread() // It would lose a signal that has been caught.
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "error:", err)
 		return 1
 	}

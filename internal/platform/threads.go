@@ -29,11 +29,9 @@ type threadAdapter struct {
 
 var processThreads threadAdapter
 
-// AdaptThreadCount gives a process with one thread a second one while it is busy, until ctx ends, and makes the
-// runtime's monitor thread poll less. It does not block.
+// AdaptThreadCount gives a process with one thread a second one while it is busy, until ctx ends. It does not block.
 func AdaptThreadCount(ctx context.Context) {
 	if runtime.GOMAXPROCS(0) == 1 {
-		relaxAllThreads()
 		processThreads.start(ctx, ReadCPUTime, runtime.GOMAXPROCS)
 	}
 }

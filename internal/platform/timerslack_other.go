@@ -2,8 +2,7 @@
 
 package platform
 
-func relaxAllThreads()   {}
-func restoreTimerSlack() {}
+// RelaxMonitorThread does nothing. Only Linux has a timer slack.
+func RelaxMonitorThread() {}
 
-// StartWithRelaxedThreads calls start. Only Linux has a timer slack.
-func StartWithRelaxedThreads(start func() error) error { return start() }
+func restoreTimerSlack() {}

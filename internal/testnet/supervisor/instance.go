@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 // Instance is one run of a command.
@@ -42,11 +40,7 @@ func (c Command) startChildProcess(logFile *os.File) (Instance, error) {
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, c.Files
 	// The child dies with the supervisor, and its own process group keeps the terminal's signals from it.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	start := command.Start
-	if c.HasRelaxedThreads {
-		start = func() error { return platform.StartWithRelaxedThreads(command.Start) }
-	}
-	if err := start(); err != nil {
+	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start %s %v: %w", c.Executable, c.Arguments, err)
 	}
 	return &childProcess{command: command}, nil
