@@ -35,15 +35,12 @@ func (t *term) getDigit(offset, width uint) (magnitude, sign uint) {
 	return ((value^-sign)&(1<<width-1) + 1) >> 1, sign
 }
 
-// bucket is a sum of points. Its first point costs one multiplication instead of seven.
-type bucket struct {
-	sum    extendedPoint
-	isUsed bool
-}
-
 // multiplier keeps the memory of a multiscalar multiplication for the next one.
 type multiplier struct {
-	buckets []bucket
+	// A bucket is a sum of points. Its first point costs one multiplication instead of seven. The flags are separate,
+	// because a field element has no alignment, and one more byte would put the limbs across cache lines.
+	buckets      []extendedPoint
+	isBucketUsed []bool
 	// addends holds those of each bit of a part.
 	addends [partBits][]addend
 }
@@ -53,7 +50,9 @@ type multiplier struct {
 func (m *multiplier) sumTerms(terms []term, longCount int) extendedPoint {
 	// This width minimizes the multiplications when two thirds of the coefficients have half length.
 	width := uint(max(2, min(12, bits.Len(uint(len(terms)))*7/10)))
-	m.buckets = slices.Grow(m.buckets[:0], 1<<(width-1))[:1<<(width-1)]
+	bucketCount := 1 << (width - 1)
+	m.buckets = slices.Grow(m.buckets[:0], bucketCount)[:bucketCount]
+	m.isBucketUsed = slices.Grow(m.isBucketUsed[:0], bucketCount)[:bucketCount]
 	total := identity
 	for window := (scalarBits + width - 1) / width; window > 0; window-- {
 		for range width {
@@ -68,9 +67,9 @@ func (m *multiplier) sumTerms(terms []term, longCount int) extendedPoint {
 		var running preparedPoint
 		running.setPoint(&identity)
 		for index := len(m.buckets) - 1; index >= 0; index-- {
-			if bucket := &m.buckets[index]; bucket.isUsed {
-				bucket.sum.addPrepared(&running)
-				running.setPoint(&bucket.sum)
+			if m.isBucketUsed[index] {
+				m.buckets[index].addPrepared(&running)
+				running.setPoint(&m.buckets[index])
 			}
 			total.addPrepared(&running)
 		}
@@ -80,18 +79,18 @@ func (m *multiplier) sumTerms(terms []term, longCount int) extendedPoint {
 
 // fillBuckets sets bucket i to the sum of the points whose digit is i+1, minus those whose digit is -(i+1).
 func (m *multiplier) fillBuckets(terms []term, offset, width uint) {
-	clear(m.buckets)
+	clear(m.isBucketUsed)
 	for index := range terms {
 		term := &terms[index]
 		magnitude, sign := term.getDigit(offset, width)
 		if magnitude == 0 {
 			continue
 		}
-		if bucket := &m.buckets[magnitude-1]; bucket.isUsed {
-			bucket.sum.addAffine(term.point, sign)
+		if bucket := &m.buckets[magnitude-1]; m.isBucketUsed[magnitude-1] {
+			bucket.addAffine(term.point, sign)
 		} else {
-			bucket.sum.setAffine(term.point, sign)
-			bucket.isUsed = true
+			bucket.setAffine(term.point, sign)
+			m.isBucketUsed[magnitude-1] = true
 		}
 	}
 }
