@@ -58,7 +58,7 @@ In a whole-system profile of `steady.json`, the store took 4.7% of all CPU, five
 hypervisor, and 260 nodes took 160 MB of new pages a second. A commit now drops all but the last 2 MiB of the segment from the page
 cache, and the kernel reuses those pages. The store fell to 2.9% of a total that was a third smaller, or from about 6.7 to 2.8 ms a
 block (one profile each, loaded machine). We did not measure it alone on a machine that keeps its memory, where it may gain nothing.
-The price is that the first read of an older block comes from the disk. So this was [withdrawn](cpu-per-block.md).
+The price is that the first read of an older block comes from the disk. So this was [withdrawn](cpu-per-block.md), and later rebuilt to keep the last 32 blocks.
 
 A lookup of an unknown hash takes 2.2 to 2.6 ms with 131 segments, the default window at the full load, and 25 to 26 ms with 1,301
 (`go test -bench Unknown ./internal/store`, busy machine, small segments). An archive would need a second level of index.

@@ -175,3 +175,60 @@ without faults.** The slowdown stays near 2.85, although the host is 75 to 88% b
 
 In each second a node verifies one batch of 2,930 transactions (23 ms), 276 votes in 12 batches and 37 single signatures (11 ms, with the signers). It sends 37 packets of
 forwarded votes, 29 batches, 15 submissions and replies, 12 own votes, 5 statuses and 7 others. Those packets cost about 20 ms, and SHA-256 5. No other part exceeds 4 ms.
+
+## The monitor thread, huge pages and the page cache
+
+A whole `jisoo.json` took 93.5 ms with `3569047f`, and the goal was 88. Signatures were 26% of its profile, and packets with their wake-ups 20%. Two costs had no
+row of their own above: the runtime's monitor thread (5.6%), and cache misses everywhere. A send on a channel took 1 µs. A random read in this virtual machine
+takes 380 to 410 ns with small pages, and 230 to 280 with huge ones.
+
+### Comparing within one run
+
+Whole runs of equal builds differ by 5 to 10 ms, which had hidden both gains. So each node of one run now drew each change at random, and a regression over the
+260 nodes gave each change's own effect. It pools five or six runs, each with another draw, of the first 32 s of `jisoo.json` without faults on a quiet machine
+with 32 cores. CPU time is from 15 to 29 s, per node and second, with a standard error of 0.3 ms. The method misses what a change does to other nodes.
+
+| Change | CPU, ms | Until 15 s, in all, ms | Memory, MiB | Verdict |
+|---|---|---|---|---|
+| A timer slack of 2 ms for the monitor thread | -5.1 | -110 | 0 | Kept |
+| 5 ms instead of 2 | -1.8 | -44 | 0 | 3 ms, which was not measured alone |
+| Huge pages for the heap | -4.5 | -179 | +4 | Kept |
+| Profile-guided optimization, from a profile of 36 nodes | +1.3 | +11 | +4 | No. Signatures fell by 0.6 ms, but allocation rose by 1.3 and collection by 0.7. It adds about 45 s to a build on 32 cores |
+| `GOGC=200` | +0.1 | -47 | +36 | No. Collection fell by 1.5 ms, and page faults rose by 1.9, or by 8 on a fresh machine |
+| A heap that grows by at least 56 MiB between collections, with huge pages | 0.0 | -80 | +13 | No |
+| Weights of 17 signed digits among 128 bits for votes, and 64 multiples of each key | +0.3, with the next row | +6 | +4 | No. Votes and batches fell by 0.65 ms, and transactions rose by 0.96 for no cause that we found |
+| The link emulator reuses its last buffer first, and allocates less | -0.2 in its own row | | | Kept |
+
+**The monitor thread.** Each file operation resets its sleep to 20 µs, for 58 polls. With a slack it mostly finds the process idle after one sleep, and stops.
+It also takes the processor from a blocked call that much later, so a flush can hold up a node with one thread for 3 ms. At 5 ms, the 200 flushes a second that two
+logs allow could block a node without its reaching the 40% that add a second thread. Only a node with one processor does this, and no signer.
+
+| Way to give only that thread a slack | Result |
+|---|---|
+| Write `/proc/TID/timerslack_ns` | Needs `CAP_SYS_NICE` |
+| `syscall.AllThreadsSyscall`, and inheritance from a localnet's supervisor (`3bfc178f`) | Withdrawn. A build with cgo gained only in a localnet |
+| **Set it, and execute the program again** | Every build, for 14 ms at a start. The other threads return to the default when they run the thread adapter |
+| `SCHED_BATCH` instead of a slack | No gain: 5.4 ms against 4.8 (36 nodes, one run each) |
+| File operations through `io_uring`, or a thread outside the scheduler | Not built. Logs and reads would still reset the thread, and durability would depend on new code |
+
+**Huge pages** had been tried above without a gain. We infer that 42 nodes on eight cores could not show 5%, and did not find why page faults rose then. The node
+now advises the addresses of its first 512 MiB before it uses them. It needs transparent huge pages set to `madvise`; with `always` it had them already.
+A fault can make the kernel compact memory. We did not measure a machine whose memory is fragmented.
+
+**The page cache.** Evicting each block at once had been withdrawn, because returning nodes then read from the disk. A segment now leaves 32 blocks after its last one.
+On a fresh virtual machine, the store took 4.5 ms at 30 s, before the first eviction, and 1.7 and 1.9 ms at 90 and 140 s (one run). A machine that has used its memory before gains
+nothing. The scrub after a restart now reads older blocks from the disk, which is what it is meant to check.
+
+**Buckets.** A bucket of the multiscalar multiplication had 129 bytes, so its limbs crossed cache lines, and all were cleared for each window. Separate flags save 3.3% of a sum
+for 2,930 signatures (median of 120 alternations in one process), or about 0.5 ms.
+
+| Tried or estimated, and not kept | Result |
+|---|---|
+| Contiguous points; skipping empty buckets; narrower windows for the keys | Each under 1% of a sum |
+| One function for a whole point addition; its sums in Go | 1.3%; another 1% |
+| Two square roots interleaved | A squaring takes 8.5 ns instead of 9.7, or 0.2 ms |
+| Affine additions with a shared inversion | By the count of instructions 6% of a sum, after conversions and sorting |
+| A hint for each two forwarded votes | Not built. An estimated 1.4 ms, for a quarter more bytes of votes |
+| The third feed sends only every 250 ms | Not built. An estimated 2 ms, and a delay of votes whenever the other two fail |
+| Idle lanes seal every 4 s instead of 2 | Not built. An estimated 1 ms, and origins would choose a dead lane for longer |
+| The origin writes its log once for each submission | Not built. An estimated 0.8 ms |
