@@ -1,14 +1,14 @@
 /*
- * Grants for windows of rounds: a design that would replace the veto by a proof. It is not built. See
- * journal/decisions/round-windows.md.
+ * Grants for windows of rounds. It follows internal/signer/safety/grant.go and grantstore.go, and treats a cluster as
+ * one process.
  *
  * The rounds of a height form windows. Window 0 belongs to the processes that a claim has unfenced. In any other, a
  * process signs only with grants of over 2/3, and an attester grants each window to one process. A skip needs no
  * grant, so windows open whoever holds them. Process 0 is the original. Process 1 is its clone, process 2 its restart,
  * and both have halt proofs. No message between them ever arrives.
  *
- * An attester that restarts may have lost any grant. Its own halt proof shows which windows had opened, and it grants
- * none of those. Of the four attesters, a liar grants everything, and a cloned one has a memory for each side.
+ * An attester keeps its grants in its log. Of the four, a liar grants everything, as does one that runs 0.4.0. A cloned
+ * one has a log for each side, and a restored one can lose any grant.
  */
 
 /* All windows of one height, and the first two of the next. */
@@ -25,6 +25,9 @@
 #endif
 #ifndef CLONED
 #define CLONED 0
+#endif
+#ifndef RESTORED
+#define RESTORED 0
 #endif
 #define has(mask, index) (((mask) >> (index)) & 1)
 #define is_quorum(mask) (has(mask, 0) + has(mask, 1) + has(mask, 2) + has(mask, 3) >= 3)
@@ -102,10 +105,11 @@ init {
 	:: atomic { restart_count < RESTARTS ->
 		restart_count++;
 		select(attester : 0 .. 3);
-#ifdef RESTORED_ATTESTER_GRANTS_AGAIN
-		grantee[attester] = NOBODY;
-#else
+#ifdef RESTART_CLOSES_WINDOW
+		/* Not built: the attester trusts no log, and grants no window that can have opened. */
 		grantee[attester] = CLOSED;
+#else
+		grantee[attester] = (has(RESTORED, attester) -> NOBODY : grantee[attester]);
 #endif
 		attester = 0
 	}

@@ -100,7 +100,8 @@ func (m *Machine) canVote(key *ownKey) bool {
 }
 
 func (m *Machine) isRoundBurned(key *ownKey) bool {
-	return key.round.isBurned || key.record.FencedRounds.Covers(m.height.number, m.round.number)
+	return key.round.isBurned || key.record.FencedRounds.Covers(m.height.number, m.round.number) ||
+		key.record.SkippedWindow == protocol.FindWindow(m.height.number, m.round.number)
 }
 
 // isMarkInLaterRound reports whether some key has signed in a later round, which proves that the current one has ended

@@ -19,9 +19,10 @@ import (
 )
 
 // The test plays the two nodes, which hear all validators but not each other, so that no race decides.
-func TestCloneThatHearsNoVetoSignsTwice(t *testing.T) {
+// Rules version 5 ends this: see TestCloneThatHearsNoVetoGetsNoGrant in internal/signer/replication.
+func TestCloneThatHearsNoVetoSignsTwiceUnderEarlierRules(t *testing.T) {
 	world, key := signertest.NewWorld(t), signertest.NewKey("validator-1", false)
-	world.Chain = prooftest.NewChain(chaintest.NewChain(1))
+	world.Chain = prooftest.NewChain(chaintest.NewChainWithRules(signertest.RulesWithoutWindows, 1))
 	world.PinTrustRoot(world.Chain.State)
 	var proposals []chain.Message
 	world.CheckSignature = func(message chain.Message) { proposals = append(proposals, message) }

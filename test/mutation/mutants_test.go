@@ -248,6 +248,16 @@ var mutants = []mutant{
 		"LockOfMinority",
 		assertion,
 	},
+	{
+		"a halt proof opens the first window",
+		[]edit{{safety + "/grant.go", "membership == MembershipResumed", "membership == MembershipNone"}},
+		replication, "CloneThatHearsNoVeto", assertion,
+	},
+	{
+		"attesters refuse no grant",
+		[]edit{{safety + "/attesterstate.go", "range s.listUnstoredGrants(challenge.Grants)", "range challenge.Grants[:0]"}},
+		simulator, "CloneThatHearsNoVeto", doubleSignature,
+	},
 	{"no lock rule in the signer", []edit{noSignerLockRule}, simulator, "QuickSeeds", ": broken lock: "},
 	{"no fenced rounds", []edit{{safety + "/record.go", ".Covers(message.Height, message.Round):", ".Height < 0:"}},
 		simulator, "QuickSeeds", doubleSignature},

@@ -30,10 +30,12 @@ func TestVetoesBetweenClusters(t *testing.T) {
 func TestRoundWindows(t *testing.T) {
 	const twoSignersInWindow = "signer[slot]"
 	runChecks(t, "window", []modelCheck{
-		{"a liar and restored attesters", "", holds},
+		{"a liar and restarted attesters", "", holds},
+		{"a restored attester", "LIARS=0 RESTORED=1", holds},
 		{"the cloned key attests", "LIARS=0 CLONED=1", holds},
 		{"a window follows split grants", "PROBE_CLONE_SIGNS_AFTER_SPLIT", "has_split"},
-		{"a restored attester trusts its log", "RESTORED_ATTESTER_GRANTS_AGAIN", twoSignersInWindow},
+		{"a liar and a restored attester have over a third", "RESTORED=1", twoSignersInWindow},
+		{"the same, if a restart closed the window", "RESTORED=15 RESTART_CLOSES_WINDOW", holds},
 		{"a halt proof opens later heights", "LATER_HEIGHTS_OPEN", twoSignersInWindow},
 		{"the original runs 0.4.0", "ORIGINAL_NEEDS_NO_GRANT", twoSignersInWindow},
 		{"a liar and the cloned key have over a third", "CLONED=1", twoSignersInWindow},

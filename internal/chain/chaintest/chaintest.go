@@ -37,7 +37,10 @@ func NewBlockID(name string) chain.BlockID {
 }
 
 // NewChain returns a chain with one validator per entry of powers. It panics on invalid powers.
-func NewChain(powers ...int64) *Chain {
+func NewChain(powers ...int64) *Chain { return NewChainWithRules(chain.NewestRules, powers...) }
+
+// NewChainWithRules is NewChain for a genesis with rules.
+func NewChainWithRules(rules chain.RulesVersion, powers ...int64) *Chain {
 	testChain := &Chain{
 		Genesis: chain.NewGenesis(ChainID, time.Unix(1_700_000_000, 0).UTC()),
 		Keys:    map[chain.PublicKey]ed25519.PrivateKey{},
@@ -50,6 +53,7 @@ func NewChain(powers ...int64) *Chain {
 			Name: name, PublicKey: publicKey, Power: power,
 		})
 	}
+	testChain.Genesis.RulesVersion = rules
 	var err error
 	if testChain.State, err = testChain.Genesis.NewState(); err != nil {
 		panic(err)

@@ -17,6 +17,8 @@ const (
 	MaxPendingClaims = 2048
 	// MaxRequestNonces bounds one request, and so the vetoes that it costs. A key has one per cluster of a migration.
 	MaxRequestNonces = 2 * protocol.MaxReplicas
+	// maxChallengeGrants bounds the grants that one evidence proves: a validator has a request for each of two clusters.
+	maxChallengeGrants = 2 * protocol.MaxGrantRequests
 )
 
 // Challenge is a set of requests for attestations, reduced to what an attester may store.
@@ -24,7 +26,7 @@ type Challenge struct {
 	wire   proofpb.Challenge
 	digest chain.Hash
 	record protocol.AttesterRecord
-	// rejectedClaims are the well-formed first claims that record lacks.
+	// rejectedClaims are the well-formed first claims that record lacks, and the refusals of such grants.
 	rejectedClaims []protocol.PendingClaim
 }
 
@@ -80,6 +82,7 @@ func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
 		claim.AskedHeight = protocol.NotStored
 		challenge.rejectedClaims = append(challenge.rejectedClaims, claim)
 	}
+	challenge.addGrants(height)
 	if len(asked.Validators) > 0 {
 		challenge.record.Asked = []protocol.Asked{asked}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // PendingClaim is an attester's record of an uncommitted claim that moves a key to another cluster.
-// With Sequence zero it is a FirstClaim.
+// With Sequence zero it is a FirstClaim. In an attestation it may also be the refusal of a Grant.
 type PendingClaim struct {
 	Validator chain.Address `json:"validator"`
 	Sequence  uint64        `json:"sequence"`
@@ -52,10 +52,11 @@ type Asked struct {
 type AttesterRecord struct {
 	Asked   []Asked        `json:"asked,omitempty"`
 	Pending []PendingClaim `json:"pending,omitempty"`
+	Grants  []Grant        `json:"grants,omitempty"`
 }
 
 // IsZero gives empty and nil slices one JSON encoding, which the signature of a Retirement covers.
-func (m AttesterRecord) IsZero() bool { return len(m.Asked)+len(m.Pending) == 0 }
+func (m AttesterRecord) IsZero() bool { return len(m.Asked)+len(m.Pending)+len(m.Grants) == 0 }
 
 // Attestation is a validator's statement about a majority read of its replicas, made after it saw a challenge.
 type Attestation struct {

@@ -117,7 +117,8 @@ func (t *ChainDataTable) RestoreChainData(migration Migration, indexes []uint32)
 		asked, askedErr := decodeValues[Asked](t, elements.Asked)
 		pending, pendingErr := decodeValues[PendingClaim](t, elements.Pending)
 		certificates, certificatesErr := decodeValues[Certificate](t, elements.Certificates)
-		retirements[index].AttesterState, retirements[index].Certificates = AttesterRecord{asked, pending}, certificates
+		retirements[index].AttesterState = AttesterRecord{Asked: asked, Pending: pending}
+		retirements[index].Certificates = certificates
 		err = errors.Join(err, askedErr, pendingErr, certificatesErr)
 	}
 	return err

@@ -98,7 +98,7 @@ func decodeNodeFrame(encoded []byte, decoder decoder) (*NodeFrame, error) {
 		frame.Control.Challenge.Encoded = decoder.resolveProof(wire.Challenge)
 	}
 	if e := wire.Evidence; e != nil {
-		kind := EvidenceKind(decoder.decodeEnum("evidence kind", e.Kind, uint32(EvidenceStorage)))
+		kind := EvidenceKind(decoder.decodeEnum("evidence kind", e.Kind, uint32(EvidenceGrant)))
 		frame.Evidence = &Evidence{
 			Kind: kind, Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: decoder.resolveProof(e.Encoded),
 		}

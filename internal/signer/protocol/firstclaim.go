@@ -67,8 +67,7 @@ func MergeFirstTargets(stored, added chain.Hash) (merged chain.Hash, isCompatibl
 
 // IsInFirstTarget reports whether target names the cluster and all of machines.
 func IsInFirstTarget(target, clusterID chain.Hash, machines Machines) bool {
-	merged, isCompatible := MergeFirstTargets(target, NewFirstTarget(clusterID, machines))
-	return isCompatible && merged == target
+	return ContainsTarget(target, NewFirstTarget(clusterID, machines))
 }
 
 // CountMachines returns the number of replicas that claim lists. A first claim may omit one, which then cannot retire.

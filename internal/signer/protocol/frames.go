@@ -97,9 +97,10 @@ const (
 	EvidenceHalt EvidenceKind = iota + 1
 	EvidenceLock
 	EvidenceStorage
+	EvidenceGrant
 )
 
-// Evidence is the input of proof.VerifyHalt, proof.VerifyLock or proof.VerifyStorage.
+// Evidence is the input of proof.VerifyHalt, proof.VerifyLock, proof.VerifyStorage or proof.VerifyGrants.
 type Evidence struct {
 	Kind   EvidenceKind
 	Height int64
@@ -153,6 +154,8 @@ type NodeControl struct {
 	SignClaim *chain.Claim      `json:"sign_claim,omitempty"`
 	Challenge *ChallengeRequest `json:"challenge,omitempty"`
 	Veto      *Veto             `json:"veto,omitempty"`
+	// SignGrant asks a key holder for its GrantRequest.
+	SignGrant *Window `json:"sign_grant,omitempty"`
 	// Announcements are those of the key's other processes, and MemberVetoes answer this replica's own.
 	Announcements []Announcement `json:"announcements,omitempty"`
 	MemberVetoes  []MemberVeto   `json:"member_vetoes,omitempty"`
@@ -232,6 +235,8 @@ type ReplicaControl struct {
 	// Attestation and Claim return the request with this replica's signatures.
 	Attestation *Attestation `json:"attestation,omitempty"`
 	Claim       *chain.Claim `json:"claim,omitempty"`
+	// GrantRequest answers SignGrant.
+	GrantRequest *GrantRequest `json:"grant_request,omitempty"`
 	// TrustRoot answers NeedsTrustRoot with a proof.TrustRoot, which is zero before the first pin.
 	TrustRoot json.RawMessage `json:"trust_root,omitempty"`
 }

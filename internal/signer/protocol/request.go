@@ -86,6 +86,8 @@ type SignedExtension struct {
 // (or the previous one, for a commit), and is left out otherwise.
 type Record struct {
 	ProtectionState
+	// SkippedWindow, unless it is zero, has rounds in which the key signs only skips.
+	SkippedWindow Window
 	// Issued holds the key's latest signatures, in ascending position.
 	Issued []chain.SignedMessage
 	// Commit is the commit of the view's height or of the previous one.

@@ -27,6 +27,8 @@ type GroupStatus struct {
 	State    KeyState `json:"state"`
 	// Member is false while the replica is fenced under this claim. It and Listed are false while it is suspended.
 	Member bool `json:"member"`
+	// IsResumed marks a member by a halt proof, which skips the first window of each height.
+	IsResumed bool `json:"resumed,omitempty"`
 	// Listed reports whether the claim lists this machine, so that a peer proof or a halt proof applies.
 	Listed bool `json:"listed"`
 	// Omitted means that the claim lists no machine at this replica's index, which therefore accepts no vote under it.
@@ -116,6 +118,10 @@ type KeyStatus struct {
 	ProofIdentity chain.Hash `json:"proof_identity,omitzero"`
 	// Announcements are what the node must repeat to the key's other nodes. Only nodes get them.
 	Announcements []Announcement `json:"announcements,omitempty"`
+	// UsesGrants is false in release 0.4.0. GrantedWindows are those in which the replica can sign with its current
+	// peers. Only nodes get both.
+	UsesGrants     bool     `json:"uses_grants,omitempty"`
+	GrantedWindows []Window `json:"granted_windows,omitempty"`
 	// ProvenHeight is the highest height whose validators and claims the replica has verified.
 	ProvenHeight int64              `json:"proven_height,omitempty"`
 	GenesisHash  chain.Hash         `json:"genesis_hash,omitzero"`

@@ -29,6 +29,8 @@ func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) pr
 	case request.Height < group.GetFirstHeight():
 		reply.Reason = fmt.Sprintf("request %v names claim %d, which is in force only from height %d",
 			request.Position, request.Sequence, group.GetFirstHeight())
+	case group.IsMember() && key.LacksGrant(request.Position):
+		reply.Reason = fmt.Sprintf("request %v needs a grant of its round by over two thirds of the power", request.Position)
 	default:
 		reply.Reason = "the key is fenced"
 		// A handover may not cover the height before its claim, although the key can sign the current one.

@@ -33,7 +33,7 @@ var (
 // newUnpinnedWorld returns a world with a chain of four equal validators, of which testKey is one. None has a claim.
 func newUnpinnedWorld(t require.TestingT) *signertest.World {
 	world := signertest.NewWorld(t)
-	world.Chain = prooftest.NewChain(chaintest.NewChain(1, 1, 1, 1))
+	world.Chain = prooftest.NewChain(chaintest.NewChainWithRules(signertest.RulesWithoutWindows, 1, 1, 1, 1))
 	return world
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -23,7 +24,7 @@ func startAtInitialHeight(t *testing.T, isGenerated bool) (*signertest.World, *s
 	if isGenerated {
 		world.Chain.Genesis.Validators[0].Claim = newClaim(cluster, testKey)
 	}
-	world.Chain.Genesis.InitialHeight = initialHeight
+	world.Chain.Genesis.InitialHeight, world.Chain.Genesis.RulesVersion = initialHeight, chain.RulesV5
 	world.Chain = prooftest.NewChain(world.Chain.Chain)
 	world.PinTrustRoot(world.Chain.State)
 	showHeight(cluster.Replicas...)

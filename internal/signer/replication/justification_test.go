@@ -18,7 +18,7 @@ import (
 
 // newForgedChain returns a chain with the ID and the genesis hash of the world's, but with a validator of its own.
 func newForgedChain(world *signertest.World, height int64) *prooftest.Chain {
-	genesis := chaintest.NewChain(1)
+	genesis := chaintest.NewChainWithRules(world.Chain.State.Rules, 1)
 	publicKey, privateKey := chaintest.NewKey("forger")
 	genesis.Keys[publicKey] = privateKey
 	genesis.Genesis.Validators[0].PublicKey = publicKey

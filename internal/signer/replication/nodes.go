@@ -227,6 +227,9 @@ func (r *Replica) handleNodeControl(node *subscription, verified *VerifiedFrame)
 	if verified.read != nil {
 		r.handleChallenge(node, control.Challenge, verified.read)
 	}
+	if control.SignGrant != nil {
+		r.signGrantRequest(node, *control.SignGrant)
+	}
 	if control.SignClaim != nil {
 		errs = append(errs, r.signOwnClaim(node, control.SignClaim, verified.cosignerCount))
 	}

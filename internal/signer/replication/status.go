@@ -53,6 +53,7 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	status.NodeReportsHalt, status.MayBeIsolated = key.describeHalt(now)
 	status.MissCounts, status.IsStopPlanned = key.misses.counts, key.isStopPlanned(status.Lease.View.Height)
 	status.HasFinalMark, status.Announcements = key.HasFinalMark(), nil
+	status.UsesGrants, status.GrantedWindows = false, nil
 	status.HasUnknownForeignHeight = key.HasUnknownForeignHeight()
 	carried := key.chain.GetCarriedClaims()
 	status.PendingDigest = carried.Digest

@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
 // A forged chain can name the true genesis hash, which is all that a log of format version 1 holds.
@@ -42,7 +43,7 @@ func TestPinningFinalGenesisRelaunchesKey(t *testing.T) {
 	world, cluster, a, _, _ := startTrio(t, testKey)
 	precommit := newPrecommit(1, 0, blockX)
 	requireSigned(t, a, precommit)
-	world.Chain = prooftest.NewChain(chaintest.NewChain(1, 2, 3))
+	world.Chain = prooftest.NewChain(chaintest.NewChainWithRules(signertest.RulesWithoutWindows, 1, 2, 3))
 	require.Contains(t, connectNode(a).last.getError(), "genesis hash")
 	require.Equal(t, "signer pin --chain-id test-chain --genesis FILE", getStatus(a).Fence.Command)
 

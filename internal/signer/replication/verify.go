@@ -182,6 +182,12 @@ func (f *VerifiedFrame) verifyEvidence(verifier *keyVerifier, evidence *protocol
 		}
 		f.addCertificate(halt.Get().RoundOpening)
 		f.evidence = safety.HaltProven{Requester: requester, Halt: halt}
+	case evidence.Kind == protocol.EvidenceGrant:
+		grants, err := proof.VerifyGrants(height, requester.Validator.Address(), evidence.Encoded)
+		if err != nil {
+			return err
+		}
+		f.evidence = safety.GrantsProven{Grants: grants}
 	case evidence.Kind == protocol.EvidenceLock:
 		lock, err := proof.VerifyLock(height, evidence.Round, evidence.Encoded)
 		if err != nil {

@@ -16,7 +16,8 @@ func (k *KeyState) DescribeGroup(group *Group) protocol.GroupStatus {
 	return protocol.GroupStatus{
 		Sequence: group.GetSequence(), State: k.GetState(group), Incarnations: group.incarnations,
 		Member: group.IsMember() && !isSuspended, Listed: k.MayUseHaltProof(group) && !isSuspended,
-		Omitted: k.isOmitted(group) && !group.IsMember(),
+		IsResumed: group.membership == MembershipResumed,
+		Omitted:   k.isOmitted(group) && !group.IsMember(),
 	}
 }
 

@@ -30,6 +30,7 @@ type AttesterState struct {
 	requestHeights map[chain.Address]int64
 	// pending has, by validator, one first claim or the migration claims of one sequence.
 	pending map[chain.Address][]protocol.PendingClaim
+	grantStore
 	// unsaved has the changes that TakeUnsaved has not returned yet, in order.
 	unsaved []protocol.AttesterRecord
 	// carried caches GetCarriedClaims, and is nil after a change.
@@ -48,7 +49,8 @@ type settledChallenge struct {
 // findSettled compares addresses, since the content of a challenge never changes. It returns nil if none matches.
 func (s *AttesterState) findSettled(content protocol.AttesterRecord) *settledChallenge {
 	for _, settled := range s.settled {
-		if isSameSlice(settled.content.Asked, content.Asked) && isSameSlice(settled.content.Pending, content.Pending) {
+		if isSameSlice(settled.content.Asked, content.Asked) && isSameSlice(settled.content.Pending, content.Pending) &&
+			isSameSlice(settled.content.Grants, content.Grants) {
 			return settled
 		}
 	}
@@ -75,6 +77,11 @@ func (s *AttesterState) StoreChallenge(update protocol.AttesterRecord) {
 			s.carried = nil
 		}
 	}
+	for _, grant := range update.Grants {
+		if s.storeGrant(&grant) {
+			added.Grants = append(added.Grants, grant)
+		}
+	}
 	for _, asked := range update.Asked {
 		newRequests := protocol.Asked{Height: asked.Height}
 		for _, address := range splitAddresses(asked.Validators) {
@@ -87,7 +94,7 @@ func (s *AttesterState) StoreChallenge(update protocol.AttesterRecord) {
 			added.Asked = append(added.Asked, newRequests)
 		}
 	}
-	if len(added.Asked)+len(added.Pending) > 0 {
+	if !added.IsZero() {
 		s.unsaved, s.settled = append(s.unsaved, added), nil
 	} else {
 		s.settled = append(slices.Clip(s.settled[max(0, len(s.settled)+1-maxSettledChallenges):]),
@@ -131,7 +138,7 @@ func mergeFirstClaim(stored, claim *protocol.PendingClaim) bool {
 
 // MergeReplica adds the state of another replica, whose majorities an earlier process at this index may have shared.
 func (s *AttesterState) MergeReplica(other protocol.AttesterRecord) {
-	update := protocol.AttesterRecord{Asked: other.Asked, Pending: slices.Clone(other.Pending)}
+	update := protocol.AttesterRecord{Asked: other.Asked, Pending: slices.Clone(other.Pending), Grants: other.Grants}
 	// A request there came before every claim that it lacks, even if this replica has stored such a claim already.
 	for _, asked := range other.Asked {
 		for _, claim := range s.findClaims(protocol.AttesterRecord{Asked: []protocol.Asked{asked}}) {
@@ -142,12 +149,16 @@ func (s *AttesterState) MergeReplica(other protocol.AttesterRecord) {
 		}
 	}
 	s.StoreChallenge(update)
-	// Either of two rival first claims may have had a majority.
+	// Either of two rival first claims, or grants, may have had a majority.
 	rivals := s.listUnstoredFirstClaims(other)
 	for index := range rivals {
 		rivals[index] = protocol.PendingClaim{Validator: rivals[index].Validator, Target: contestedTarget}
 	}
-	s.StoreChallenge(protocol.AttesterRecord{Pending: rivals})
+	rivalGrants := s.listUnstoredGrants(other.Grants)
+	for index := range rivalGrants {
+		rivalGrants[index].Target = contestedTarget
+	}
+	s.StoreChallenge(protocol.AttesterRecord{Pending: rivals, Grants: rivalGrants})
 }
 
 // TakeUnsaved returns the changes for the log. Passing them to StoreChallenge in order repeats them.
@@ -196,6 +207,9 @@ func (s *AttesterState) listExceptions(challenge protocol.AttesterRecord) []prot
 	if settled.exceptions == nil {
 		settled.exceptions = new(slices.Concat(
 			slices.DeleteFunc(s.findClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)))
+		for _, grant := range s.listUnstoredGrants(challenge.Grants) {
+			*settled.exceptions = append(*settled.exceptions, grant.ToRefusal())
+		}
 	}
 	return *settled.exceptions
 }
@@ -219,6 +233,7 @@ func (s *AttesterState) Export() (exported protocol.AttesterRecord) {
 	for _, address := range sortAddresses(s.pending) {
 		exported.Pending = append(exported.Pending, s.pending[address]...)
 	}
+	exported.Grants = s.listGrants()
 	byHeight := map[int64][]byte{}
 	for _, address := range sortAddresses(s.requestHeights) {
 		height := s.requestHeights[address]
@@ -233,6 +248,8 @@ func (s *AttesterState) Export() (exported protocol.AttesterRecord) {
 // exportRecent returns what a retirement at height carries, or false if that is too much.
 func (s *AttesterState) exportRecent(height int64) (recent protocol.AttesterRecord, isComplete bool) {
 	recent = s.Export()
+	// Release 0.4.0 could not verify the signature of a retirement with grants.
+	recent.Grants = nil
 	if len(recent.Pending) > maxCarriedClaims {
 		return protocol.AttesterRecord{}, false
 	}

@@ -13,6 +13,8 @@ type Chain struct {
 	genesisHash chain.Hash
 	// current is the highest proven height, and previous the one below it.
 	current, previous heightProgress
+	// lacksWindows is set if the rules of the highest proven height have no windows.
+	lacksWindows bool
 }
 
 // heightProgress is what has been proven about one height.
@@ -53,7 +55,7 @@ func (c *Chain) AddHeight(height *proof.Height) bool {
 	if c.previous.height != number-1 {
 		c.previous = newHeightProgress(number - 1)
 	}
-	c.current = newHeightProgress(number)
+	c.current, c.lacksWindows = newHeightProgress(number), !protocol.HasWindows(height.Rules())
 	if commit := height.Commit(); commit != nil {
 		c.previous.addQuorum(commit.Message)
 	} else {

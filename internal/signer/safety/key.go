@@ -10,7 +10,8 @@
 //  3. Every process starts in no group. It enters one only with a proof that its record closes every slot that an
 //     earlier process may have used: a peer proof (membership.go), a claim (custody.go), a halt proof (halt.go), a
 //     handover (migration.go) or, for a stock key, a lease (privval.go).
-//     A halt proof and a handover assume that the process has no clone, which vetoes refute (announcement.go).
+//     A halt proof and a handover assume that the process has no clone, which vetoes refute (announcement.go). Until
+//     then, windows keep the two in different rounds (grant.go).
 //  4. The groups of different claims sign different heights, and every height and round is proven (chain.go).
 package safety
 
@@ -85,7 +86,9 @@ type KeyState struct {
 	// vetoes has the MinSequence of each process that has vetoed nonce.
 	vetoes     map[uint64]uint64
 	statements statements
-	query      slotQuery
+	// grants has the latest that were proven, which may name other processes.
+	grants []protocol.Grant
+	query  slotQuery
 	// effects collects those of the event that is being applied.
 	effects Effects
 }

@@ -56,12 +56,16 @@ func (k nativePolicy) checkRecord(request *protocol.AcceptRequest) Decision {
 	if request.Height < k.minHeight {
 		return refuse(protocol.OutcomeClosed)
 	}
+	if decision := k.checkFirstWindow(request); !decision.isAllowed {
+		return decision
+	}
 	return k.record.Check(request)
 }
 
 func (k nativePolicy) checkJustification(request *protocol.AcceptRequest) Decision {
 	decision := k.chain.checkJustification(request)
-	if decision.isAllowed && k.isSuspendedAt(k.GetGroupAt(request.Height), request.Height) {
+	if decision.isAllowed &&
+		(k.isSuspendedAt(k.GetGroupAt(request.Height), request.Height) || k.LacksGrant(request.Position)) {
 		return refuse(protocol.OutcomeFenced)
 	}
 	return decision

@@ -78,7 +78,8 @@ func (k *KeyState) NoteAcknowledged(sender Sender, vote *protocol.PeerVote, entr
 	entry.isHeld[sender.Index] = true
 }
 
-// TryIssue reports whether the signature of entry may leave the process: a majority must hold its vote durably.
+// TryIssue reports whether the signature of entry may leave the process: a majority must hold its vote durably, and
+// beyond the first window have a grant.
 func (k *KeyState) TryIssue(entry *Entry) bool {
 	heldCount := 0
 	for _, isHeld := range entry.isHeld {
@@ -86,7 +87,8 @@ func (k *KeyState) TryIssue(entry *Entry) bool {
 			heldCount++
 		}
 	}
-	if entry.isHeld[k.process.Index] && protocol.IsMajority(heldCount, k.process.Count) {
+	if entry.isHeld[k.process.Index] && protocol.IsMajority(heldCount, k.process.Count) &&
+		k.isGranted(entry.Position, entry.isHeld) {
 		entry.isIssued = true
 	}
 	return entry.isIssued
@@ -112,7 +114,10 @@ func (k *KeyState) NoteQueryAnswer(sender Sender, vote *protocol.PeerVote) *Entr
 	}
 	k.query.held[sender.Index] = vote.SignPayload
 	isIssued := vote.Issued && sender.IsKeyHolder
-	if !isIssued && k.query.held[k.getThirdIndex(sender.Index)] != vote.SignPayload {
+	isPeer := [protocol.MaxReplicas]bool{true, true, true}
+	isPeer[k.process.Index] = false
+	isHeldByBoth := k.query.held[k.getThirdIndex(sender.Index)] == vote.SignPayload
+	if !isIssued && (!isHeldByBoth || !k.isGranted(vote.Position, isPeer)) {
 		return nil
 	}
 	// A stock key may still have its own vote, which has lost the slot.

@@ -43,7 +43,8 @@ func newGroupNetwork(t testing.TB, keyCounts ...int) *groupNetwork {
 	for _, count := range keyCounts {
 		powers = append(powers, slices.Repeat([]int64{1}, count)...)
 	}
-	n := &groupNetwork{World: signertest.NewWorld(t), t: t, chain: chaintest.NewChain(powers...)}
+	testChain := chaintest.NewChainWithRules(signertest.RulesWithoutWindows, powers...)
+	n := &groupNetwork{World: signertest.NewWorld(t), t: t, chain: testChain}
 	n.PinTrustRoot(n.chain.State)
 	next := 0
 	for index, count := range keyCounts {

@@ -27,7 +27,7 @@ type handoverRelay struct {
 
 func (r *handoverRelay) observeAttestation(attestation *protocol.Attestation) {
 	isUnstored := func(claim protocol.PendingClaim) bool {
-		return claim.Sequence > 0 && claim.AskedHeight == protocol.NotStored
+		return claim.Sequence > 0 && !claim.IsGrantRefusal() && claim.AskedHeight == protocol.NotStored
 	}
 	if !slices.ContainsFunc(attestation.Pending, isUnstored) {
 		return

@@ -66,7 +66,11 @@ type link struct {
 
 // newNetwork starts validators of equal power at genesis. The first has replicaCount replicas, the others one.
 func newNetwork(t testing.TB, validatorCount, replicaCount int) *network {
-	testChain := chaintest.NewChain(slices.Repeat([]int64{1}, validatorCount)...)
+	return newNetworkWithRules(t, signertest.RulesWithoutWindows, validatorCount, replicaCount)
+}
+
+func newNetworkWithRules(t testing.TB, rules chain.RulesVersion, validatorCount, replicaCount int) *network {
+	testChain := chaintest.NewChainWithRules(rules, slices.Repeat([]int64{1}, validatorCount)...)
 	network := &network{
 		World: signertest.NewWorld(t), t: t, chain: testChain,
 		view:   protocol.View{State: testChain.State, CaughtUp: true},

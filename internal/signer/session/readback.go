@@ -22,9 +22,10 @@ type recordReader struct {
 	issued   []chain.SignedMessage
 	signed   []chain.Position
 	// last is the latest record reported, and lastRanks are those of the certificates that were stored then.
-	last      *protocol.Record
-	lastRanks protocol.Ranks
-	nextPoll  time.Duration
+	last          *protocol.Record
+	lastRanks     protocol.Ranks
+	nextPoll      time.Duration
+	skippedWindow protocol.Window
 }
 
 func (r *recordReader) newRead(id uint64) *protocol.Read {
@@ -75,7 +76,10 @@ func (r *recordReader) requestRecord() {
 	}
 }
 
-func (r *recordReader) advanceRecord() {
+func (r *recordReader) advanceRecord(skippedWindow protocol.Window) {
+	if skippedWindow != r.skippedWindow {
+		r.skippedWindow, r.isStale = skippedWindow, true
+	}
 	// The key's other node may have died with the only copy of a certificate outside the signer.
 	if r.IsHalted() && r.TryPoll(&r.nextPoll, base.HaltedPollInterval+r.OverloadDelay) {
 		r.requestRecord()
@@ -95,6 +99,7 @@ func (r *recordReader) advanceRecord() {
 
 func (r *recordReader) buildRecord() *protocol.Record {
 	record := &protocol.Record{Issued: r.issued, RoundCertificate: r.Certificates.LoadVerified(protocol.KindRound)}
+	record.SkippedWindow = r.skippedWindow
 	for _, cluster := range r.Clusters {
 		for _, endpoint := range cluster {
 			history := endpoint.Status.ProtectionState
@@ -120,7 +125,7 @@ func isBinding(cluster base.Cluster, lock protocol.Lock) bool {
 }
 
 func isSameRecord(first, second *protocol.Record) bool {
-	return first.ProtectionState == second.ProtectionState &&
+	return first.ProtectionState == second.ProtectionState && first.SkippedWindow == second.SkippedWindow &&
 		first.Commit == second.Commit && first.Polka == second.Polka &&
 		slices.Equal(first.Issued, second.Issued) &&
 		slices.Equal(first.RoundCertificate, second.RoundCertificate)

@@ -116,7 +116,8 @@ func (c *signClient) resendRequest(endpoint *base.Endpoint, request *pendingRequ
 // resendUnblocked repeats the requests that a replica's new status may let through.
 func (c *signClient) resendUnblocked(endpoint *base.Endpoint, previous *protocol.KeyStatus) {
 	for _, request := range c.requests {
-		wasBlocked := !canSign(previous, request) || previous.FencedRounds != endpoint.Status.FencedRounds
+		wasBlocked := !canSign(previous, request) || previous.FencedRounds != endpoint.Status.FencedRounds ||
+			!slices.Equal(previous.GrantedWindows, endpoint.Status.GrantedWindows)
 		if wasBlocked && !request.isConcluded && canSign(endpoint.Status, request) {
 			c.resendRequest(endpoint, request)
 		}

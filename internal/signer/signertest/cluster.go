@@ -266,3 +266,6 @@ func (c *Cluster) sendStatement(former *Cluster, command protocol.Command) {
 }
 
 func (c *Cluster) getID() chain.Hash { return sha256.Sum256([]byte(c.Name)) }
+
+// RulesWithoutWindows is for tests of the fences that windows back up. A window's refusal would hide a missing fence.
+const RulesWithoutWindows = chain.RulesV4

@@ -44,7 +44,9 @@ func (l *ledger) getLatestState() *chain.State { return l.states[l.getHeight()] 
 
 func (w *world) createGenesis() {
 	genesis := chain.NewGenesis(chainID, genesisTime)
-	genesis.RulesVersion = w.plan.rules
+	if genesis.RulesVersion = w.plan.rules; w.lacksWindows {
+		genesis.RulesVersion = min(genesis.RulesVersion, chain.RulesV4)
+	}
 	for index, power := range w.plan.epochs[0].powers {
 		if power > 0 {
 			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{

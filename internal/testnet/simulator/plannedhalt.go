@@ -48,10 +48,15 @@ var plannedHaltFaults = [][]func(*plannedHalt){
 }
 
 func runPlannedHalt(world *world, _ int) {
+	if !world.lacksWindows && world.drawPercent(25) {
+		world.runUnheardClone()
+		return
+	}
 	world.runPlannedHaltWith(min(world.random.IntN(2*len(plannedHaltFaults)), len(plannedHaltFaults)-1))
 }
 
-func (w *world) runPlannedHaltWith(familyIndex int) {
+// startPlannedHalt halts the chain, and takes an image of the first operator's cluster.
+func (w *world) startPlannedHalt() *plannedHalt {
 	plan := w.drawPlan(1, false)
 	plan.epochs[0].powers = []int64{25, 38, 37}
 	plan.rules = chain.NewestRules
@@ -70,6 +75,39 @@ func (w *world) runPlannedHaltWith(familyIndex int) {
 	for _, clone := range halt.image {
 		clone.peers = slices.Clone(halt.image)
 	}
+	return halt
+}
+
+// runUnheardClone lets rounds and heights pass while no veto arrives, so that only windows separate the two signers.
+func (w *world) runUnheardClone() {
+	halt := w.startPlannedHalt()
+	w.vetoLossPercent = 100
+	faults := []func(*plannedHalt){
+		(*plannedHalt).restartImage, (*plannedHalt).restartOriginal, (*plannedHalt).restartOriginalReplica,
+		(*plannedHalt).restartAttester, (*plannedHalt).pairCloneWithPeer, (*plannedHalt).swapReplica,
+	}
+	drawElement(w.scheduler, []func(){halt.restartImage, halt.restartImage, halt.pairCloneWithPeer})()
+	w.runFor(w.drawDuration(0, 8*time.Second))
+	for range 1 + w.random.IntN(4) {
+		// The original prevotes the block and the clone nil, and no block gets a polka.
+		halt.passRounds(func(node *nodeProcess) bool { return node.isClone || !node.serves(w.validators[0]) })
+		if w.drawPercent(30) {
+			w.isWithheld = nil
+			w.runFor(w.drawDuration(0, 3*time.Second))
+		}
+		drawElement(w.scheduler, faults)(halt)
+	}
+	w.vetoLossPercent = 0
+	halt.runRounds()
+}
+
+// restartAttester cuts the power of another operator's signer.
+func (h *plannedHalt) restartAttester() {
+	h.restartReplicas(drawElement(h.scheduler, h.clusters[1:]).replicas...)
+}
+
+func (w *world) runPlannedHaltWith(familyIndex int) {
+	halt := w.startPlannedHalt()
 	w.maxVetoDelay, w.vetoLossPercent = w.drawMilliseconds(0, 600, 600, 2000), drawElement(w.scheduler, []int{0, 0, 0, 90})
 	w.tracef("plan", "fault family %d", familyIndex)
 	for range 1 + w.random.IntN(8) {
@@ -98,15 +136,22 @@ func (h *plannedHalt) requireOneSigner(cutEnds []func()) {
 	}
 }
 
-// runRounds lets rounds pass without a block, and then ends the halt.
-func (h *plannedHalt) runRounds() {
-	h.isWithheld = func(_ *nodeProcess, message chain.Message) bool { return message.Step == chain.StepProposal }
+// passRounds withholds proposals from the nodes that match, and asks every replica for conflicting votes.
+func (h *plannedHalt) passRounds(matches func(*nodeProcess) bool) {
+	h.isWithheld = func(node *nodeProcess, message chain.Message) bool {
+		return message.Step == chain.StepProposal && matches(node)
+	}
 	for range 8 {
 		h.runFor(time.Second)
 		for _, cluster := range h.clusters {
 			cluster.probeReplicas()
 		}
 	}
+}
+
+// runRounds lets rounds pass without a block, and then ends the halt.
+func (h *plannedHalt) runRounds() {
+	h.passRounds(func(*nodeProcess) bool { return true })
 	for _, driver := range h.migrations {
 		driver.source = h.original
 	}

@@ -20,3 +20,7 @@ func TestPlannedHaltLeavesOneSigner(t *testing.T) {
 		})
 	}
 }
+
+func TestCloneThatHearsNoVetoNeverSignsTwice(t *testing.T) {
+	runScript(t, (*world).runUnheardClone)
+}

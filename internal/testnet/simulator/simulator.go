@@ -41,6 +41,7 @@ func Run(seed uint64, options Options) Result {
 	profile := chooseProfile(seed)
 	result := runWorld(seed, options, func(world *world) {
 		world.sharesNodes = seed/layoutPeriod%2 == 1
+		world.lacksWindows = seed/uint64(len(profileMix))%3 == 2
 		profile.run(world, options.ValidatorCount)
 	})
 	result.Profile = profile.name

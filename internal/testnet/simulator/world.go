@@ -83,6 +83,8 @@ func (v *validator) getKey() protocol.Key {
 type world struct {
 	network
 	plan *plan
+	// lacksWindows lowers the rules version to 4. A refusal for a window would hide a defect of the other fences.
+	lacksWindows bool
 	// sharesNodes gives all keys of an operator one primary and one standby.
 	sharesNodes     bool
 	ledger          ledger

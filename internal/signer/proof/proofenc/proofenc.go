@@ -121,3 +121,8 @@ func PeekHeight(encoded []byte) int64 {
 	height, _ := protowire.ConsumeVarint(field)
 	return int64(height)
 }
+
+// EncodeGrantRequest returns request without its validator and height, which the enclosing messages have.
+func EncodeGrantRequest(request protocol.GrantRequest) *proofpb.GrantRequest {
+	return &proofpb.GrantRequest{WindowIndex: request.Index, Target: request.Target[:], Signature: request.Signature[:]}
+}

@@ -249,6 +249,67 @@ func (x *FirstClaim) GetSignature() []byte {
 	return nil
 }
 
+// A protocol.GrantRequest of the challenge's height.
+type GrantRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WindowIndex   int32                  `protobuf:"varint,1,opt,name=window_index,json=windowIndex,proto3" json:"window_index,omitempty"`
+	Target        []byte                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantRequest) Reset() {
+	*x = GrantRequest{}
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantRequest) ProtoMessage() {}
+
+func (x *GrantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
+func (*GrantRequest) Descriptor() ([]byte, []int) {
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GrantRequest) GetWindowIndex() int32 {
+	if x != nil {
+		return x.WindowIndex
+	}
+	return 0
+}
+
+func (x *GrantRequest) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *GrantRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type AttestationRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Validator []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
@@ -258,15 +319,16 @@ type AttestationRequest struct {
 	// The nonces belong to the target of a migration, so attesters do not remember the request.
 	FromTarget bool `protobuf:"varint,4,opt,name=from_target,json=fromTarget,proto3" json:"from_target,omitempty"`
 	// Pending claims for the attesters to store.
-	MigrationClaim *chainpb.Claim `protobuf:"bytes,5,opt,name=migration_claim,json=migrationClaim,proto3" json:"migration_claim,omitempty"`
-	FirstClaims    []*FirstClaim  `protobuf:"bytes,6,rep,name=first_claims,json=firstClaims,proto3" json:"first_claims,omitempty"`
+	MigrationClaim *chainpb.Claim  `protobuf:"bytes,5,opt,name=migration_claim,json=migrationClaim,proto3" json:"migration_claim,omitempty"`
+	FirstClaims    []*FirstClaim   `protobuf:"bytes,6,rep,name=first_claims,json=firstClaims,proto3" json:"first_claims,omitempty"`
+	Grants         []*GrantRequest `protobuf:"bytes,7,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AttestationRequest) Reset() {
 	*x = AttestationRequest{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +340,7 @@ func (x *AttestationRequest) String() string {
 func (*AttestationRequest) ProtoMessage() {}
 
 func (x *AttestationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +353,7 @@ func (x *AttestationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestationRequest.ProtoReflect.Descriptor instead.
 func (*AttestationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{3}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AttestationRequest) GetValidator() []byte {
@@ -336,6 +398,13 @@ func (x *AttestationRequest) GetFirstClaims() []*FirstClaim {
 	return nil
 }
 
+func (x *AttestationRequest) GetGrants() []*GrantRequest {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 type Challenge struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Collector []byte                 `protobuf:"bytes,1,opt,name=collector,proto3" json:"collector,omitempty"`
@@ -350,7 +419,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +431,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +444,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{4}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Challenge) GetCollector() []byte {
@@ -418,7 +487,7 @@ type BundleEntry struct {
 
 func (x *BundleEntry) Reset() {
 	*x = BundleEntry{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +499,7 @@ func (x *BundleEntry) String() string {
 func (*BundleEntry) ProtoMessage() {}
 
 func (x *BundleEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +512,7 @@ func (x *BundleEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleEntry.ProtoReflect.Descriptor instead.
 func (*BundleEntry) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{5}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BundleEntry) GetAttesterIndex() uint32 {
@@ -480,7 +549,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +561,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +574,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{6}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Bundle) GetChallenge() *Challenge {
@@ -551,7 +620,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[7]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +632,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[7]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +645,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{7}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Evidence) GetBundles() []*Bundle {
@@ -632,7 +701,11 @@ const file_internal_signer_proof_proofpb_proof_proto_rawDesc = "" +
 	"\n" +
 	"FirstClaim\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8f\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"g\n" +
+	"\fGrantRequest\x12!\n" +
+	"\fwindow_index\x18\x01 \x01(\x05R\vwindowIndex\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\fR\x06target\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc5\x02\n" +
 	"\x12AttestationRequest\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12#\n" +
@@ -640,7 +713,8 @@ const file_internal_signer_proof_proofpb_proof_proto_rawDesc = "" +
 	"\vfrom_target\x18\x04 \x01(\bR\n" +
 	"fromTarget\x12>\n" +
 	"\x0fmigration_claim\x18\x05 \x01(\v2\x15.haltsafe.chain.ClaimR\x0emigrationClaim\x12=\n" +
-	"\ffirst_claims\x18\x06 \x03(\v2\x1a.haltsafe.proof.FirstClaimR\vfirstClaims\"\x9e\x01\n" +
+	"\ffirst_claims\x18\x06 \x03(\v2\x1a.haltsafe.proof.FirstClaimR\vfirstClaims\x124\n" +
+	"\x06grants\x18\a \x03(\v2\x1c.haltsafe.proof.GrantRequestR\x06grants\"\x9e\x01\n" +
 	"\tChallenge\x12\x1c\n" +
 	"\tcollector\x18\x01 \x01(\fR\tcollector\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x1f\n" +
@@ -674,48 +748,50 @@ func file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP() []byte {
 	return file_internal_signer_proof_proofpb_proof_proto_rawDescData
 }
 
-var file_internal_signer_proof_proofpb_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_signer_proof_proofpb_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_signer_proof_proofpb_proof_proto_goTypes = []any{
 	(*HeightProof)(nil),          // 0: haltsafe.proof.HeightProof
 	(*Link)(nil),                 // 1: haltsafe.proof.Link
 	(*FirstClaim)(nil),           // 2: haltsafe.proof.FirstClaim
-	(*AttestationRequest)(nil),   // 3: haltsafe.proof.AttestationRequest
-	(*Challenge)(nil),            // 4: haltsafe.proof.Challenge
-	(*BundleEntry)(nil),          // 5: haltsafe.proof.BundleEntry
-	(*Bundle)(nil),               // 6: haltsafe.proof.Bundle
-	(*Evidence)(nil),             // 7: haltsafe.proof.Evidence
-	(*chainpb.VoteGroup)(nil),    // 8: haltsafe.chain.VoteGroup
-	(*chainpb.ClaimTable)(nil),   // 9: haltsafe.chain.ClaimTable
-	(*chainpb.ValidatorSet)(nil), // 10: haltsafe.chain.ValidatorSet
-	(*chainpb.Claim)(nil),        // 11: haltsafe.chain.Claim
-	(*signerpb.Attestation)(nil), // 12: haltsafe.signer.Attestation
-	(*signerpb.PendingList)(nil), // 13: haltsafe.signer.PendingList
-	(*signerpb.Certificate)(nil), // 14: haltsafe.signer.Certificate
+	(*GrantRequest)(nil),         // 3: haltsafe.proof.GrantRequest
+	(*AttestationRequest)(nil),   // 4: haltsafe.proof.AttestationRequest
+	(*Challenge)(nil),            // 5: haltsafe.proof.Challenge
+	(*BundleEntry)(nil),          // 6: haltsafe.proof.BundleEntry
+	(*Bundle)(nil),               // 7: haltsafe.proof.Bundle
+	(*Evidence)(nil),             // 8: haltsafe.proof.Evidence
+	(*chainpb.VoteGroup)(nil),    // 9: haltsafe.chain.VoteGroup
+	(*chainpb.ClaimTable)(nil),   // 10: haltsafe.chain.ClaimTable
+	(*chainpb.ValidatorSet)(nil), // 11: haltsafe.chain.ValidatorSet
+	(*chainpb.Claim)(nil),        // 12: haltsafe.chain.Claim
+	(*signerpb.Attestation)(nil), // 13: haltsafe.signer.Attestation
+	(*signerpb.PendingList)(nil), // 14: haltsafe.signer.PendingList
+	(*signerpb.Certificate)(nil), // 15: haltsafe.signer.Certificate
 }
 var file_internal_signer_proof_proofpb_proof_proto_depIdxs = []int32{
-	8,  // 0: haltsafe.proof.HeightProof.commit:type_name -> haltsafe.chain.VoteGroup
-	9,  // 1: haltsafe.proof.HeightProof.claims:type_name -> haltsafe.chain.ClaimTable
+	9,  // 0: haltsafe.proof.HeightProof.commit:type_name -> haltsafe.chain.VoteGroup
+	10, // 1: haltsafe.proof.HeightProof.claims:type_name -> haltsafe.chain.ClaimTable
 	1,  // 2: haltsafe.proof.HeightProof.links:type_name -> haltsafe.proof.Link
-	8,  // 3: haltsafe.proof.Link.commit:type_name -> haltsafe.chain.VoteGroup
-	10, // 4: haltsafe.proof.Link.validators:type_name -> haltsafe.chain.ValidatorSet
-	10, // 5: haltsafe.proof.Link.next_validators:type_name -> haltsafe.chain.ValidatorSet
-	11, // 6: haltsafe.proof.AttestationRequest.migration_claim:type_name -> haltsafe.chain.Claim
+	9,  // 3: haltsafe.proof.Link.commit:type_name -> haltsafe.chain.VoteGroup
+	11, // 4: haltsafe.proof.Link.validators:type_name -> haltsafe.chain.ValidatorSet
+	11, // 5: haltsafe.proof.Link.next_validators:type_name -> haltsafe.chain.ValidatorSet
+	12, // 6: haltsafe.proof.AttestationRequest.migration_claim:type_name -> haltsafe.chain.Claim
 	2,  // 7: haltsafe.proof.AttestationRequest.first_claims:type_name -> haltsafe.proof.FirstClaim
-	3,  // 8: haltsafe.proof.Challenge.requests:type_name -> haltsafe.proof.AttestationRequest
-	12, // 9: haltsafe.proof.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
-	4,  // 10: haltsafe.proof.Bundle.challenge:type_name -> haltsafe.proof.Challenge
-	5,  // 11: haltsafe.proof.Bundle.entries:type_name -> haltsafe.proof.BundleEntry
-	13, // 12: haltsafe.proof.Bundle.pending:type_name -> haltsafe.signer.PendingList
-	8,  // 13: haltsafe.proof.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
-	6,  // 14: haltsafe.proof.Evidence.bundles:type_name -> haltsafe.proof.Bundle
-	10, // 15: haltsafe.proof.Evidence.next_validators:type_name -> haltsafe.chain.ValidatorSet
-	14, // 16: haltsafe.proof.Evidence.round:type_name -> haltsafe.signer.Certificate
-	14, // 17: haltsafe.proof.Evidence.polka:type_name -> haltsafe.signer.Certificate
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 8: haltsafe.proof.AttestationRequest.grants:type_name -> haltsafe.proof.GrantRequest
+	4,  // 9: haltsafe.proof.Challenge.requests:type_name -> haltsafe.proof.AttestationRequest
+	13, // 10: haltsafe.proof.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
+	5,  // 11: haltsafe.proof.Bundle.challenge:type_name -> haltsafe.proof.Challenge
+	6,  // 12: haltsafe.proof.Bundle.entries:type_name -> haltsafe.proof.BundleEntry
+	14, // 13: haltsafe.proof.Bundle.pending:type_name -> haltsafe.signer.PendingList
+	9,  // 14: haltsafe.proof.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
+	7,  // 15: haltsafe.proof.Evidence.bundles:type_name -> haltsafe.proof.Bundle
+	11, // 16: haltsafe.proof.Evidence.next_validators:type_name -> haltsafe.chain.ValidatorSet
+	15, // 17: haltsafe.proof.Evidence.round:type_name -> haltsafe.signer.Certificate
+	15, // 18: haltsafe.proof.Evidence.polka:type_name -> haltsafe.signer.Certificate
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_proof_proofpb_proof_proto_init() }
@@ -729,7 +805,7 @@ func file_internal_signer_proof_proofpb_proof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_proof_proofpb_proof_proto_rawDesc), len(file_internal_signer_proof_proofpb_proof_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -166,3 +166,15 @@ func (c *Chain) GetLink(height int64) *proofenc.Link {
 		Validators: view.State.LastValidators, NextValidators: view.State.Validators,
 	}
 }
+
+// NewGrantChallenge returns a challenge that requests grants, each signed by key.
+func (c *Chain) NewGrantChallenge(key chain.PublicKey, grants ...protocol.Grant) *proofpb.Challenge {
+	challenge := &proofpb.Challenge{PolkaRound: -1}
+	for _, grant := range grants {
+		signature := ed25519.Sign(c.Keys[key], grant.SignBytes(c.State.ChainID, c.State.GenesisHash))
+		wire := proofenc.EncodeGrantRequest(protocol.GrantRequest{Grant: grant, Signature: chain.Signature(signature)})
+		challenge.Requests = append(challenge.Requests,
+			&proofpb.AttestationRequest{Validator: grant.Validator[:], Grants: []*proofpb.GrantRequest{wire}})
+	}
+	return challenge
+}

@@ -42,6 +42,8 @@ type collectionAttempt struct {
 	// hasNewAnswers says that an answer has come since the last bundle, whose strength was publishedLevel.
 	hasNewAnswers, isExpired bool
 	publishedLevel           int
+	// awaitsGrants says that the challenge requests grants, and that no bundle has had a quorum without a refusal.
+	awaitsGrants bool
 }
 
 // bestAnswers has one validator's attestations with the best state at each of the two heights, which differ only if its
@@ -75,8 +77,9 @@ func (c *collector) handleAnswer(origin chain.Address, answer *recoverypb.Answer
 	attempt := c.attempts[attemptIndex]
 	pending, pendingErr := protocol.PendingFromProto(answer.Pending)
 	attestation, err := protocol.AttestationFromProto(answer.Attestation, attempt.digest, pending)
-	// Each request can bring its first claims and two targets of a migration.
-	maxPendingCount := min((maxRequestFirstClaims+2)*len(attempt.challenge.Requests), proof.MaxPendingClaims)
+	// Each request can bring its first claims, its grants and two targets of a migration.
+	const maxRequestPending = maxRequestFirstClaims + 2*protocol.MaxGrantRequests + 2
+	maxPendingCount := min(maxRequestPending*len(attempt.challenge.Requests), proof.MaxPendingClaims)
 	if pendingErr != nil || err != nil || len(pending) > maxPendingCount {
 		return
 	}
@@ -133,11 +136,19 @@ func (c *collector) advanceAttempt(attempt *collectionAttempt) {
 	}
 	// A later attempt has taken the requests, and may complete without the same slow answers.
 	isStillRequested := attempt.isExpired && !wasExpired && (len(c.requests) > 0 || !isLatest)
-	if isStillRequested || level > attempt.publishedLevel && (level == levelComplete || attempt.isExpired) {
-		attempt.hasNewAnswers = false
+	// Grants need no threshold of a halt proof, and a late answer can replace one that refuses them.
+	completesGrants := attempt.awaitsGrants &&
+		c.attesters.JudgeGrant(proof.SelectEntries(entries, refusesNoGrant)) == proof.Sufficient
+	if isStillRequested || completesGrants ||
+		level > attempt.publishedLevel && (level == levelComplete || attempt.isExpired) {
+		attempt.hasNewAnswers, attempt.awaitsGrants = false, attempt.awaitsGrants && !completesGrants
 		attempt.publishedLevel = max(level, attempt.publishedLevel)
 		c.send(chain.Address{}, c.buildBundle(attempt, entries))
 	}
+}
+
+func refusesNoGrant(entry proof.Entry) bool {
+	return !slices.ContainsFunc(entry.Pending, protocol.PendingClaim.IsGrantRefusal)
 }
 
 func (c *collector) rateAnswers(entries []proof.Entry) int {

@@ -59,7 +59,7 @@ func (c *collector) handleRequest(origin chain.Address, request *proofpb.Attesta
 	err := chain.CopyExact("requester address", key.validator[:], request.Validator)
 	if _, isAttester := c.attesters.FindIndex(key.validator); err != nil || !isAttester ||
 		len(request.Nonces) > maxRequestNonces || len(request.Nonces) != len(request.IdentityTags) ||
-		len(request.FirstClaims) > maxRequestFirstClaims {
+		len(request.FirstClaims) > maxRequestFirstClaims || len(request.Grants) > protocol.MaxGrantRequests {
 		return
 	}
 	if len(c.requests) == 0 {
@@ -107,6 +107,10 @@ func mergeRequest(merged, added *proofpb.AttestationRequest) {
 	}
 	for _, claim := range proof.DecodeFirstClaims(added) {
 		addFirstClaim(merged, claim)
+	}
+	// The height is no part of the encoding.
+	for _, grant := range proof.DecodeGrantRequests(0, added) {
+		addGrantRequest(merged, grant)
 	}
 	if added.MigrationClaim != nil {
 		if claim, err := chain.ClaimFromProto(added.MigrationClaim); err == nil {
@@ -189,8 +193,8 @@ func (c *collector) startAttempt(keys []requestKey) {
 	}
 	c.attempts = base.AppendBounded(c.attempts, &collectionAttempt{
 		challenge: challenge, digest: proof.HashChallenge(c.GetHeight(), challenge), start: c.Now,
-		deadline: c.nextAttempt,
-		answers:  map[int]bestAnswers{}, polka: polka,
+		deadline: c.nextAttempt, awaitsGrants: requestsGrants(challenge),
+		answers: map[int]bestAnswers{}, polka: polka,
 	}, maxOpenAttempts)
 	c.send(chain.Address{}, challenge)
 }

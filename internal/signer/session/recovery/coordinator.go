@@ -47,6 +47,7 @@ type roles struct {
 	send      func(to chain.Address, message any)
 	election  election
 	requester requester
+	grants    grantRequester
 	collector collector
 	attester  attester
 }
@@ -66,6 +67,7 @@ func (c *Coordinator) loadRoles() *roles {
 		r.send = c.sendMessage
 		r.election.roles = r
 		r.requester = requester{roles: r, prover: newProver(c.context, r.sharedHeight, &c.context.View)}
+		r.grants = grantRequester{roles: r, prover: newProver(c.context, r.sharedHeight, &c.context.View)}
 		r.collector.roles = r
 		r.attester.roles = r
 		c.roles = r
@@ -160,14 +162,15 @@ func (c *Coordinator) RelayVetoes(message Message) {
 func (c *Coordinator) RunRoles(message Message) {
 	r, origin, payload, challenge := c.loadRoles(), message.Author, message.Payload, message.GetChallenge()
 	switch {
-	case r.IsLive():
-		// A node on a live chain takes no part, so that fenced keys there use claims.
+	case r.IsLive() && (!mayCollectGrants(c.context) || payload.Height != r.GetHeight()):
+		// A node on a live chain takes part only for grants, so that fenced keys there use claims.
 	case payload.Height > r.GetHeight():
 		c.early.handlePayload(origin, payload)
 	case payload.Height < r.GetHeight():
 	case challenge != nil:
 		r.election.noteCollector(origin)
 		r.collector.observeChallenge(challenge)
+		r.grants.observeChallenge(challenge)
 		r.attester.handleChallenge(challenge)
 	case payload.GetRequest() != nil:
 		r.collector.handleRequest(origin, payload.GetRequest())
@@ -175,6 +178,7 @@ func (c *Coordinator) RunRoles(message Message) {
 		r.collector.handleAnswer(origin, payload.GetAnswer())
 	case payload.GetBundle() != nil:
 		r.requester.handleBundle(origin, payload.GetBundle())
+		r.grants.handleBundle(origin, payload.GetBundle())
 	}
 }
 
@@ -192,8 +196,11 @@ func queuePayload(context *base.Context, to chain.Address, payload *recoverypb.P
 	return encoded
 }
 
-// HandleControl handles the attestation and the vetoes of a replica.
-func (c *Coordinator) HandleControl(control *protocol.ReplicaControl) {
+// HandleControl handles the attestation, the request for a grant and the vetoes of the replica at endpoint.
+func (c *Coordinator) HandleControl(endpoint *base.Endpoint, control *protocol.ReplicaControl) {
+	if control.GrantRequest != nil && c.roles != nil {
+		c.roles.grants.handleSigned(endpoint, control.GrantRequest)
+	}
 	if control.Attestation != nil && c.roles != nil {
 		c.roles.attester.sendAnswer(control.Attestation)
 	}
@@ -210,11 +217,18 @@ func (c *Coordinator) Advance() {
 	c.vetoes.repeatVetoes()
 	c.announcer.repeatAnnouncements()
 	c.early.provePassedHalt()
-	if c.context.View.CaughtUp && !c.context.IsLive() {
-		r := c.loadRoles()
-		r.requester.advanceProofs(&c.early)
-		r.collector.advanceAttempts()
+	isLive, needsGrants := c.context.IsLive(), mayCollectGrants(c.context)
+	if !c.context.View.CaughtUp || isLive && !needsGrants {
+		return
 	}
+	r := c.loadRoles()
+	if !isLive {
+		r.requester.advanceProofs(&c.early)
+	}
+	if needsGrants {
+		r.grants.advanceGrants()
+	}
+	r.collector.advanceAttempts()
 }
 
 // decodePolka returns the valid polka of the height after state in wire if it is above known, and otherwise known.

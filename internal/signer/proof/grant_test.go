@@ -1,0 +1,91 @@
+package proof_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func (c *haltedChain) newGrant(process uint64) protocol.Grant {
+	return protocol.Grant{
+		Validator: c.requester.Validator.Address(), Window: protocol.Window{Height: c.GetHeight(), Index: 1},
+		Target: protocol.NewGrantTarget(c.requester.ClusterID, [protocol.MaxReplicas]uint64{process, process, process}),
+	}
+}
+
+func (c *haltedChain) verifyGrants(entries ...[]proof.Entry) (grants []protocol.Grant, err error) {
+	encoded := c.EncodeEvidence(slices.Concat(entries...), noCertificate)
+	proven, err := proof.VerifyGrants(c.height, c.requester.Validator.Address(), encoded)
+	for _, grant := range proven {
+		grants = append(grants, grant.Get())
+	}
+	return grants, err
+}
+
+func TestGrantNeedsQuorumThatAnswersAndDoesNotRefuse(t *testing.T) {
+	c := newChainOfFour(t)
+	grant, rival, foreign := c.newGrant(1), c.newGrant(2), c.newGrant(1)
+	foreign.Validator = c.State.Validators.At(1).Address
+	c.challenge = c.NewGrantChallenge(c.requester.Validator, grant, rival, foreign)
+	refusing := c.newAttestation(protocol.StateRestored, 0)
+	refusing.Pending = []protocol.PendingClaim{rival.ToRefusal(), grant.ListCovered()[1].ToRefusal()}
+
+	grants, err := c.verifyGrants(c.attest(continuous, 0, 0, 1), c.Attest(c.challenge, refusing, 2))
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Grant{grant, rival.ListCovered()[1]}, grants)
+
+	for name, third := range map[string][]proof.Entry{
+		"absent":            nil,
+		"without custody":   c.attest(protocol.StateNone, 0, 2),
+		"for other process": c.Attest(c.NewGrantChallenge(c.requester.Validator, c.newGrant(3)), refusing, 2),
+	} {
+		_, err = c.verifyGrants(c.attest(continuous, 0, 0, 1), third)
+		require.ErrorIs(t, err, proof.ErrInsufficient, "the third attester is %s", name)
+	}
+	_, err = c.verifyGrants()
+	require.ErrorIs(t, err, proof.ErrInsufficient)
+	_, err = proof.VerifyGrants(c.height, grant.Validator, []byte{0xff})
+	require.ErrorContains(t, err, "decode evidence")
+}
+
+func TestNodeJudgesGrantByQuorumInAnyState(t *testing.T) {
+	c := newChainOfFour(t)
+	attesters := proof.NewAttesterSet(c.State)
+	require.Equal(t, proof.Insufficient, attesters.JudgeGrant(c.attest(continuous, 0, 0, 1)))
+	require.Equal(t, proof.Sufficient, attesters.JudgeGrant(c.attest(protocol.StateRestored, 0, 0, 1, 2)))
+}
+
+func TestGrantOfNextHeightNeedsQuorumOfItsValidators(t *testing.T) {
+	newcomer, _ := chaintest.NewKey("newcomer")
+	c := newHaltedChain(t, []int64{1, 1, 1, 1}, nil, chain.Validator{PublicKey: newcomer, Power: 2})
+	c.challenge = c.NewGrantChallenge(c.requester.Validator, c.newGrant(1))
+	grants, err := c.verifyGrants(c.attest(continuous, 0))
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Grant{c.newGrant(1)}, grants)
+}
+
+func TestChallengeRefusesGrantThatItsValidatorHasNotSigned(t *testing.T) {
+	c := newChainOfFour(t)
+	grant, forged, unknown := c.newGrant(1), c.newGrant(2), c.newGrant(1)
+	forged.Validator, unknown.Validator = c.State.Validators.At(1).Address, chain.Address{1}
+	wire := c.NewGrantChallenge(c.requester.Validator, grant, forged, unknown, c.newGrant(3), c.newGrant(4))
+	// The neutral point with a zero scalar is a valid signature under the zero key.
+	wire.Requests[2].Grants[0].Signature = new(chain.Signature{1})[:]
+	wire.Requests[3].Grants[0].Target, wire.Requests[4].Grants[0].Signature = nil, nil
+
+	challenge, err := proof.VerifyChallenge(c.height, chain.MustMarshal(wire))
+	require.NoError(t, err)
+	require.Equal(t, protocol.AttesterRecord{Grants: new(grant.ListCovered())[:]}, challenge.Record())
+	require.ElementsMatch(t, []protocol.PendingClaim{
+		forged.ToRefusal(), forged.ListCovered()[1].ToRefusal(), unknown.ToRefusal(), unknown.ListCovered()[1].ToRefusal(),
+	}, challenge.ListRejectedClaims())
+
+	wire.Requests[0].Validator = nil
+	require.Empty(t, proof.DecodeGrantRequests(c.GetHeight(), wire.Requests[0]))
+}
