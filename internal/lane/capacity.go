@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// maxSavedBlockCount bounds what the lanes seal in a halt.
+	// The lanes save the credit of maxSavedBlockCount blocks. After as many intervals without one, they seal at most
+	// maxHaltBytes more: validators that return must fetch and verify all of it within the first rounds.
 	maxSavedBlockCount = 3
+	maxHaltBytes       = 1 << 20
 	// maxSavedTime bounds a burst after an idle period.
 	maxSavedTime = 300 * time.Millisecond
 	// targetLoad is the utilization that two thirds of the power should not exceed.
@@ -166,7 +168,9 @@ func (c *capacity) countShares() float64 { return float64(c.laneCount) / c.conce
 func (c *capacity) refillCredit(now time.Duration) {
 	maxCredit := c.rateLimit * (maxSavedTime + c.extraSavedTime).Seconds()
 	c.timeCredit = min(c.timeCredit+c.rateLimit*(now-c.refilledAt).Seconds(), maxCredit)
-	c.refilledAt = now
+	if c.refilledAt = now; c.isHalted(now) {
+		c.blockCredit = min(c.blockCredit, maxHaltBytes)
+	}
 }
 
 // getCreditBytes returns what this node's lane may still seal, or its negated debt.

@@ -220,3 +220,18 @@ func TestLagAfterBurstLowersLimitFromBurstRate(t *testing.T) {
 	}
 	requireWithin(t, "rate limit", int(limits.rateLimit), burstRate*6/10, burstRate*85/100)
 }
+
+// Prices rise steadily, and the lanes have far more capacity than the load needs.
+func TestHaltAdmitsLittleAfterItsFirstIntervals(t *testing.T) {
+	const transactionBytes, stepCount, bytesPerSecond = 2000, 200, 400_000
+	c := startChain(t, chainOptions{powers: listEqualPowers(8)})
+	c.isHalted = true
+	for step := range stepCount {
+		for range bytesPerSecond / transactionBytes / 10 {
+			c.nodes[c.Random.IntN(len(c.nodes))].submitNew(transactionBytes, Price(100+step))
+		}
+		c.Run(100 * time.Millisecond)
+	}
+	expectedBytes := maxSavedBlockCount*bytesPerSecond + maxHaltBytes
+	requireWithin(t, "admitted bytes", countAdmitted(c.records)*transactionBytes, expectedBytes*2/3, expectedBytes*5/4)
+}

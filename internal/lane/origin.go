@@ -69,9 +69,29 @@ func (o *origin) refreshAdmission() {
 		candidates := o.listCandidates()
 		o.updateLaneWait(candidates)
 		if o.isCutOff, o.admissionExpiry = len(candidates) == 0, now+submitPeriod/2; !o.isCutOff {
-			o.lanePrice = computeLanePrice(candidates)
+			o.lanePrice = max(computeLanePrice(candidates), o.computeHaltPrice(candidates))
 		}
 	}
+}
+
+// computeHaltPrice returns over twice the price of any incomplete entry, once a halt has stopped most lanes. No other
+// node knows those entries, so a client that changes nodes would leave a copy at each.
+func (o *origin) computeHaltPrice(candidates []candidate) (price Price) {
+	stoppedCount := 0
+	for _, lane := range candidates {
+		if lane.queue.DelayMillis > 0 {
+			stoppedCount++
+		}
+	}
+	if !o.capacity.isHalted(o.mesh.Now()) || 2*stoppedCount <= len(candidates) {
+		return 0
+	}
+	for _, entry := range o.entries {
+		if !entry.isComplete {
+			price = max(price, 2*min(entry.price, math.MaxUint64/2)+1)
+		}
+	}
+	return price
 }
 
 func (o *origin) updateLaneWait(candidates []candidate) {
