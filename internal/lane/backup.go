@@ -82,6 +82,7 @@ type Backups struct {
 	// peers is indexed by mesh.Peer.Index.
 	peers        []backupPeer
 	relayLimiter *rate.Limiter
+	origin       *origin
 	backupStripes
 }
 
@@ -89,7 +90,7 @@ type Backups struct {
 func (l *Lanes) NewBackups(pool BackupPool) *Backups {
 	node := l.table.mesh
 	b := &Backups{
-		laneTable: l.table, pool: pool,
+		laneTable: l.table, pool: pool, origin: l.origin,
 		backupStripes: backupStripes{incarnation: node.Random.Uint64(), isOrdered: pool.IsOrdered()},
 		relayLimiter:  rate.NewLimiter(maxUnstakedRelayRate, maxUnstakedRelayRate),
 	}

@@ -14,6 +14,8 @@ const (
 	// therefore opens up to maxStripeCount stripes, while each of them would take over maxStripeDelay.
 	maxStripeCount = 16
 	maxStripeDelay = 300 * time.Millisecond
+	// backupPeriod is the least time between two flushes of new records. Each costs two packets and the holder's write.
+	backupPeriod = 40 * time.Millisecond
 )
 
 // backupStripes is the state of the node's own backup.
@@ -30,6 +32,9 @@ type backupStripes struct {
 	lastKey, confirmedKey stream.Key
 	// replyDelay is the decaying maximum by which replies have exceeded a round trip.
 	replyDelay time.Duration
+	// flushedKey was lastKey at flushedAt, the last flush with a new record.
+	flushedKey stream.Key
+	flushedAt  time.Duration
 }
 
 func (s *backupStripes) isHolder(peer *mesh.Peer) bool {
@@ -73,7 +78,15 @@ func (b *Backups) AddRecord(record stream.Record) {
 	b.current.records = append(b.current.records, pendingRecord{Record: record, addedAt: b.mesh.Now()})
 	b.current.addedKey = record.Key
 	b.current.unsentBytes += len(record.Transaction)
-	b.timer.FireWithin(submitPeriod)
+	b.timer.FireWithin(b.flushedAt + b.getFlushPeriod() - b.mesh.Now())
+}
+
+// getFlushPeriod is that of the lanes if the answer awaits them too.
+func (b *Backups) getFlushPeriod() time.Duration {
+	if b.isOrdered {
+		return submitPeriod
+	}
+	return b.mesh.Self.ScaleBackgroundPeriod(backupPeriod)
 }
 
 // RemoveRecord implements BackupService.
@@ -93,7 +106,9 @@ func (b *Backups) flushRecords() {
 		sender.sendRecords(worstRank)
 		hasRecords = hasRecords || len(sender.records) > 0
 	}
-	b.remainingBytes = 0
+	if b.remainingBytes = 0; b.flushedKey < b.lastKey {
+		b.flushedKey, b.flushedAt = b.lastKey, b.mesh.Now()
+	}
 	if b.confirmRecords(); b.confirmedKey < b.lastKey {
 		b.timer.Reset(submitPeriod)
 	} else if hasRecords {
@@ -112,7 +127,10 @@ func (b *Backups) confirmRecords() {
 		}
 	}
 	if lastKey > b.confirmedKey {
-		b.confirmedKey = lastKey
+		// With an order, a client's next transaction may go to another node, which needs its predecessor.
+		if b.confirmedKey = lastKey; !b.isOrdered {
+			b.origin.skipLaneWait()
+		}
 		b.pool.ConfirmBackups(lastKey)
 	}
 }

@@ -226,3 +226,20 @@ func TestUnorderedBurstIsStripedOverDistantHolders(t *testing.T) {
 	slices.Sort(storedKeys)
 	require.Len(t, slices.Compact(storedKeys), recordCount)
 }
+
+func TestUnorderedAnswerAwaitsTheLanesOnlyWithABacklog(t *testing.T) {
+	for _, test := range []struct {
+		hasNonces, isAccepted bool
+		byteCount             int
+	}{{true, true, 200}, {false, false, 200}, {true, false, minBulkBytes}} {
+		c := startChain(t, chainOptions{powers: followerPowers, siteCount: 5, hasBackups: true, hasNonces: test.hasNonces})
+		for _, node := range c.nodes {
+			node.isCensoring = true
+		}
+		origin := c.nodes[4]
+		submitted := origin.submitNew(test.byteCount, 1)
+		origin.addRecords(1, test.byteCount)
+		origin.waitForBackup(backupPeriod, 1)
+		require.Equal(t, test.isAccepted, submitted.acceptedAt != 0, "%+v", test)
+	}
+}

@@ -40,7 +40,8 @@ type Pool interface {
 	// batches, and before its predecessor: the pool's stream.Receiver orders them. The slice is valid during the call.
 	DeliverEntries(source batch.Reference, entries []Entry)
 	// AcceptTransactions reports that all submissions up to last have reached a node in another site, where there is one,
-	// or wait for the end of a halt. Their clients may be answered once the origin's disk and a backup hold them.
+	// or need not be awaited. Their clients may be answered once the origin's disk and a backup hold them. last can be
+	// below that of an earlier call.
 	AcceptTransactions(last stream.Sequence)
 }
 

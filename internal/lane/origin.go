@@ -247,6 +247,13 @@ func (o *origin) acceptTransactions() {
 	}
 }
 
+// skipLaneWait lets a backup alone answer the clients, unless there is a backlog to pace.
+func (o *origin) skipLaneWait() {
+	if o.byteCount+o.unsealedBytes < minBulkBytes {
+		o.pool.AcceptTransactions(o.stream.GetLastSequence())
+	}
+}
+
 // auditStream starts a new incarnation if all transactions that were complete and pending at the last audit are
 // still pending. A batch can be lost, as on the minority's side of a partition, and all later entries then wait for it.
 func (o *origin) auditStream() {

@@ -235,7 +235,7 @@ func (l *laneLink) getSpreadTips() (tips lane.SpreadTips) {
 func (l *laneLink) AcceptTransactions(last stream.Sequence) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.acceptedSequence = last
+	l.acceptedSequence = max(l.acceptedSequence, last)
 	l.reportAcceptance()
 }
 
