@@ -35,23 +35,27 @@ type strain struct {
 
 func (t *laneTable) measureStrain() strain {
 	measured := strain{load: t.measureQuorumLoad()}
-	target, lags := targetLag, []float64{0}
+	var lags []float64
+	target := targetLag
 	if !t.capacity.isLosingPace() { // On a shared host, no node's own load shows that the processors are saturated.
 		target = t.mesh.Self.ScaleBackgroundPeriod(target)
 	}
 	target += t.mesh.GetSchedulingDelay()
 	for _, view := range t.listOpenLanes() {
-		if t.mesh.Now()-view.heardAt <= tickInterval { // The last sample of an idle lane precedes a burst.
+		// The last sample of an idle lane precedes a burst.
+		if t.mesh.Now()-view.heardAt <= tickInterval && view.Lane.Owner != t.mesh.Self.ID {
 			lags = append(lags, float64(min(view.lag, maxLagSample))/float64(target))
 		}
 	}
 	slices.Sort(lags)
 	for _, lag := range lags {
 		if t.mesh.Self.Slowdown < 1 { // Otherwise the lag is that of the processor, and more lanes would add to it.
-			measured.meanLag += lag / float64(len(lags))
+			measured.meanLag += lag / float64(1+len(lags))
 		}
 	}
-	measured.ownLag, measured.medianLag = lags[(len(lags)-1)/2], t.findQuorumLag()
+	if measured.medianLag = t.findQuorumLag(); len(lags) > 0 {
+		measured.ownLag = lags[(len(lags)-1)/2]
+	}
 	if t.isChainWaitingForLanes() {
 		measured.medianLag = max(measured.medianLag, 1/maxDecrease)
 	}

@@ -102,3 +102,15 @@ func TestFirstDecreaseStaysAboveTheCalmRate(t *testing.T) {
 	runTicks(1, 2)
 	require.Less(t, limits.rateLimit, float64(rate))
 }
+
+func TestOwnLaneHidesNoLagOfFewOthers(t *testing.T) {
+	c := startChain(t, chainOptions{powers: listEqualPowers(4)})
+	table := c.nodes[0].table
+	lateCount := 0
+	for _, view := range table.views {
+		if view.heardAt, view.lag = table.mesh.Now(), 0; view.node != table.mesh.Self.ID && lateCount < 2 {
+			view.lag, lateCount = 2*targetLag, lateCount+1
+		}
+	}
+	require.Greater(t, table.measureStrain().ownLag, 1.0)
+}
