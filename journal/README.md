@@ -540,6 +540,8 @@ All entries, by component:
 | [Application state: flat tables, one hash, checkpoints](decisions/application-state.md) | partly superseded by [large-state](decisions/large-state.md) |
 | [Lookup by hash in an archive](decisions/archive-lookup.md) | current |
 | [Block store: an append-only log, not a database](decisions/block-store.md) | current |
+| [Catch-up in parts](decisions/catch-up-in-parts.md) | current |
+| [A distant node that had left the lanes never caught up](bugs/distant-node-stays-behind.md) | fixed |
 | [Catch-up](decisions/catch-up.md) | partly superseded by [sync-availability](decisions/sync-availability.md) |
 | [Large states: pages, shards and a manifest](decisions/large-state.md) | current |
 | [Starting a node](decisions/node-start.md) | current |
