@@ -445,6 +445,7 @@ All entries, by component:
 |---|---|
 | [Backups: an acceptance needs a second disk](decisions/backups.md) | current |
 | [Accept only what will commit, and report only what is final](decisions/mempool-admission.md) | partly superseded by [pool-on-lanes](decisions/pool-on-lanes.md) |
+| [One rate limit, and little admitted in a halt](decisions/one-rate-limit.md) | current |
 | [The pool on lanes](decisions/pool-on-lanes.md) | current |
 | [Resends by any holder](decisions/resends.md) | current |
 | [One stream and one log for each accepting node](decisions/streams.md) | partly superseded by [pool-on-lanes](decisions/pool-on-lanes.md) |
@@ -469,6 +470,8 @@ All entries, by component:
 | [With a high replay_check_height, a snapshot dropped accepted transactions](bugs/replay-check-height-drops-accepted.md) | fixed |
 | [The refusal named too high a replay_check_height](bugs/replay-check-height-too-high.md) | fixed |
 | [Accepted transactions were lost with their origin](bugs/acknowledged-and-discarded.md) | fixed |
+| [Origins resent a backlog just before it committed](bugs/backlog-looks-overdue.md) | fixed |
+| [Submissions waited up to 30 s for an answer](bugs/submissions-without-deadline.md) | fixed |
 | [A confirmed backup protected nothing](bugs/backup-without-effect.md) | fixed |
 | [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |
 | [An earlier release ran on a migrated home, without its pending transactions](bugs/downgrade-overlooks-pending.md) | fixed |
