@@ -59,4 +59,5 @@ application is ahead of its store waits 3 s for proven results. If a peer has th
 A state that repeats after exactly three executions also passes the first way. A refused block counts as not started, because Cosmovisor needs the refusal again after a restart of the node.
 
 **Cost:** One more `fdatasync` per block with an external application. If over two thirds of the power crash in one block, the chain resumes 3 s later.
-It needs a second restart of the applications if a transaction of that block fails, or if the nodes could not see the first one.
+It needs a second restart of the applications if a transaction of that block fails, or if the nodes could not see the first one. A node that could not decide the block before the others stopped voting
+has no fingerprint, and needs a third restart if it sees none of them.
