@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -71,6 +72,34 @@ func TestNodeWithoutLanesAcceptsHintsOnlyFromDistantPeer(t *testing.T) {
 		waitForState(t, syncer, source, hosts[1])
 		require.Equal(t, usesHints, assembler.assembledCount.Load() > 0, "round trip %v", roundTrip)
 	}
+}
+
+func TestAcceptHintOnlyForBlockWhosePartsMostPeersServe(t *testing.T) {
+	syncer := &Syncer{config: Config{Assembler: &storeAssembler{}}, peers: newPeerTable(nil)}
+	for index, height := range []int64{10, 100, 100, 1000} {
+		syncer.peers.setHeight(p2p.ID{byte(index)}, height)
+	}
+	require.False(t, syncer.acceptsHint(p2p.ID{0}, 10, true), "one peer claims that the block is recent")
+	require.True(t, syncer.acceptsHint(p2p.ID{1}, 100-maxHintLag, true), "one peer claims that the block is old")
+}
+
+func TestRejectPeerThatSendsUnrequestedHint(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{})
+	hosts, assembler := p2ptest.NewHosts(t, 2), &storeAssembler{source: source, lacksLanes: true}
+	startEditingServer(t, hosts[1], source, func(_ *catchuppb.Request, response *catchuppb.Response) bool {
+		response.Block, response.Hint = nil, []byte{1}
+		return true
+	})
+	config := newConfig(hosts[0], network.StartNode(t, executiontest.Options{}))
+	config.Assembler = assembler
+	syncer := New(config)
+	syncer.peers.getRoundTrip = func(p2p.ID) time.Duration { return 0 }
+	p2ptest.Start(t, hosts...)
+	require.Eventually(t, func() bool { return syncer.peers.hasPeer(isAnyPeer) }, p2ptest.Timeout, time.Millisecond)
+	syncer.SetPeerHeight(hosts[1].ID(), 1)
+	_, err := syncer.fetchBlockOrHint(t.Context(), 1, false)
+	require.ErrorContains(t, err, "block has 0 bytes")
+	require.EqualValues(t, 1, syncer.client.lastID, "requests")
 }
 
 // overlapAssembler closes isReached once it assembles the block of height.

@@ -14,21 +14,31 @@ const (
 	minAssemblyDepth = 3
 	maxAssemblyDepth = 8
 	maxAssemblyBytes = 32 << 20
+	// maxHintLag is the number of blocks whose hints a peer keeps. It serves their parts for longer.
+	maxHintLag = 48
 	// From minDistantRoundTrip on, packet loss can slow one connection to a fraction of the chain's rate.
 	minDistantRoundTrip = 40 * time.Millisecond
 )
 
-// fetchBlockOrHint accepts a hint if the node holds recent transactions, or else from a distant peer, since the
-// assembly uses all connections. It downloads a block that it cannot assemble.
+// acceptsHint holds if the node has recent transactions, or else for a distant peer, since the assembly uses all
+// connections. Most peers must still serve the block's parts, or the hint's sender would decide how long that takes.
+func (s *Syncer) acceptsHint(peer p2p.ID, height int64, followsLanes bool) bool {
+	return s.config.Assembler != nil && (followsLanes || s.peers.getRoundTrip(peer) >= minDistantRoundTrip) &&
+		2*s.peers.countPeers(isAbove(height+maxHintLag)) <= s.peers.countPeers(hasBlock(height))
+}
+
+// fetchBlockOrHint downloads a block that it cannot assemble.
 func (s *Syncer) fetchBlockOrHint(ctx context.Context, height int64, followsLanes bool) (*fetchedBlock, error) {
+	mayHint := map[p2p.ID]bool{}
 	answer, err := s.requestBlock(ctx, hasBlock(height), height, func(peer p2p.ID) bool {
-		return followsLanes || s.config.Assembler != nil && s.peers.getRoundTrip(peer) >= minDistantRoundTrip
+		mayHint[peer] = s.acceptsHint(peer, height, followsLanes)
+		return mayHint[peer]
 	})
 	if err != nil {
 		return nil, err
 	}
 	var signersHash chain.Hash
-	if answer.Hint != nil && s.config.Assembler != nil {
+	if answer.Hint != nil && mayHint[answer.peer] {
 		answer.Block, signersHash = s.assembleBlock(ctx, height, answer)
 		if ctx.Err() != nil || height <= s.getHeight() {
 			return nil, errUnverifiable

@@ -17,6 +17,7 @@ Each node of a returning region also fetched its own copy across the ocean.
 | The choice once for each block, by the best peer | When that peer was busy, a distant one sent the whole block, in 6 to 7 s. The choice is now made for each request |
 
 A server keeps a requested block for 3 s, where each commit had dropped it. It serves old blocks only with what its load lacks to 85%, as it does whole ones.
+A node accepts a hint only if most peers are within 48 blocks of it. The first version accepted any, so one peer could name an old block that no other serves, and trickle its parts.
 Hints arrive 16 blocks ahead, and eight blocks are assembled at once, lowest first.
 
 ## Results
