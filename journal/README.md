@@ -48,7 +48,7 @@ All entries, by component:
 |---|---|
 | [Custody claims and migration](decisions/custody-claims.md) | current |
 | [Announcements: a veto that repeats until the next claim](decisions/announcements.md) | current |
-| [Round windows: a proof against clones, checked and not built](decisions/round-windows.md) | current |
+| [Round windows: a proof against clones](decisions/round-windows.md) | current |
 | [The halt proof](decisions/halt-proof.md) | partly superseded by [recovery-thresholds](decisions/recovery-thresholds.md) |
 | [Proving a height to a replica](decisions/height-proofs.md) | current |
 | [Migrating 600 keys on a live chain](decisions/large-migration.md) | current |

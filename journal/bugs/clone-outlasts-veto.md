@@ -20,12 +20,12 @@
 | fence-7 | With 1,000 keys each veto visited every key, took up to 41 s, and was sent four times only | One veto covers all keys, and announcements repeat | Not modelled: the simulator has no processing time |
 
 fence-7 is narrowed, and not closed. With both nodes on one core that other work had saturated, so that each got 15 to 30% of it, one run of six still left 488 keys unfenced after 30 s, without a double signature.
-In an instrumented run under that load, the original's node was over a minute behind on the frames of its replicas, among which a veto waits. That is the [open case](../decisions/round-windows.md) of a late veto.
+In an instrumented run under that load, the original's node was over a minute behind on the frames of its replicas, among which a veto waits. From rules version 5, [windows](../decisions/round-windows.md) keep such a clone from signing twice.
 
 The simulator had missed them because its only profile with such clones had no restart, cut or command, and its vetoes nearly always preceded the halt proof. `planned-halt` has those faults, delays and loses
 vetoes, and checks that no two disjoint majorities stay unfenced.
 
-Its first version failed seed 110805 of 4,000 with the fix. It had cut a single replica from its node while rounds passed, which is the [open case](../decisions/round-windows.md) of a veto that cannot arrive. Such cuts now end before the rounds.
+Its first version failed seed 110805 of 4,000 with the fix. It had cut a single replica from its node while rounds passed, so that [no veto could arrive](../decisions/round-windows.md). Such cuts now end before the rounds.
 
 The same change closes what that model had only read: a former cluster whose first replica is down, a target that its source has declared dead, a node that reaches one replica of the original, an evicted memory snapshot
 that a restart readmitted, and attestations that outlived the removal of a fenced key.

@@ -11,7 +11,7 @@ two processes had the same identity and replica key.
 A process whose membership rests on a halt proof or a handover is *provisional*. Until a claim is in force it announces itself and the peers that it signs with, every 500 ms. Any running member
 that conflicts with an announcement vetoes it with the consensus key. The veto is logged. [The protocol](../../docs/design/signer-protocol.md#vetoes) has the table of conflicts.
 
-This is still no proof: the veto must arrive within two rounds. [Round windows](round-windows.md) would be one.
+This is still no proof: the veto must arrive within two rounds. [Round windows](round-windows.md) are one, from rules version 5.
 
 ## Options
 
