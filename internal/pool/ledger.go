@@ -203,7 +203,9 @@ func (l *ledger) removeItem(removed *item) {
 	if removed.isRemoved {
 		panic(fmt.Sprintf("transaction %v is removed twice", removed.hash))
 	}
-	removed.isRemoved = true
+	if removed.isRemoved = true; removed.account != nil {
+		removed.account.isSettled = false
+	}
 	l.byHash.deleteItem(removed)
 	l.totalUsage.addItem(removed, -1)
 	if removed.local != nil {

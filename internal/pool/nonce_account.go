@@ -53,6 +53,8 @@ type account struct {
 	localCost  uint64
 	// selectedCount items are selected or passed over, during selectItems.
 	selectedCount int
+	// isSettled is set while only a higher nonce in the application can change the account.
+	isSettled bool
 }
 
 func compareNonces(first, second *item) int {
@@ -78,6 +80,7 @@ func (a *account) hasLocalItem(nonce uint64) bool {
 
 func (a *account) countLocalItem(counted *item) {
 	if counted.local != nil && counted.nonce >= a.nextNonce {
+		a.isSettled = false
 		a.localUsage.addItem(counted, 1)
 		a.localCost += min(counted.cost, math.MaxUint64-a.localCost)
 	}
@@ -95,7 +98,7 @@ func (n *noncePool) getAccount(admission *fastpath.Admission) *account {
 		owner.nextNonce = admission.NextNonce
 		n.refreshAccount(owner)
 	}
-	owner.balance = admission.Balance
+	owner.balance, owner.isSettled = admission.Balance, false
 	return owner
 }
 

@@ -3,7 +3,6 @@ package pool
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
@@ -93,12 +92,18 @@ func (n *noncePool) dropWithSuccessors(dropped *item, reason DropReason, detail 
 // changed: the sender has used a nonce, or could not pay before.
 func (n *noncePool) advanceAccounts() {
 	virtual.Charge(virtual.PooledTransaction, len(n.accounts))
-	senders := slices.Collect(maps.Keys(n.accounts))
+	senders, owners := make([]fastpath.Sender, 0, len(n.accounts)), make([]*account, 0, len(n.accounts))
+	for sender, owner := range n.accounts {
+		senders, owners = append(senders, sender), append(owners, owner)
+	}
 	var heads []*item
 	var transactions [][]byte
 	for index, nextNonce := range n.application.GetNextNonces(senders) {
-		owner := n.accounts[senders[index]]
+		owner, headCount := owners[index], len(heads)
 		hasAdvanced := nextNonce != owner.nextNonce
+		if owner.isSettled && !hasAdvanced {
+			continue
+		}
 		owner.nextNonce = nextNonce
 		for _, pending := range owner.items {
 			if pending.nonce > nextNonce {
@@ -114,6 +119,7 @@ func (n *noncePool) advanceAccounts() {
 			}
 		}
 		n.refreshAccount(owner)
+		owner.isSettled = len(heads) == headCount && owner.localUsage.count == 0
 	}
 	for index, admission := range n.recheckTransactions(transactions) {
 		if head := heads[index]; admission.Code == abcitypes.CodeTypeOK {
