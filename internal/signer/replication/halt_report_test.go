@@ -81,7 +81,8 @@ func TestNodeIsCurrentOnlyAfterItHasShownWhetherChainIsLive(t *testing.T) {
 		node.sendFrame(justifyRequest(world, node.key, newPrevote(world.Chain.GetHeight()+1, 0, noBlock)))
 	}
 	require.Equal(t, protocol.NodeCurrent, getState(time.Hour), "the node reports a halt")
-	for range 2 { // A report of a halt discards the progress of the first iteration.
+	// Each of these reports discards the progress of its iteration.
+	for _, stop := range []protocol.Report{{Halted: true, MayBeIsolated: true}, {IsAtHaltHeight: true}, {Halted: true}} {
 		node.sendReport(protocol.Report{})
 		require.Equal(t, protocol.NodeCurrent, getState(time.Second))
 		for range 3 {
@@ -90,6 +91,6 @@ func TestNodeIsCurrentOnlyAfterItHasShownWhetherChainIsLive(t *testing.T) {
 		}
 		voteAtNextHeight()
 		require.Equal(t, protocol.NodeCurrent, getState(time.Hour), "progress outweighs the replica's clock")
-		node.sendReport(protocol.Report{Halted: true, MayBeIsolated: true})
+		node.sendReport(stop)
 	}
 }
