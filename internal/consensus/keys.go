@@ -17,6 +17,8 @@ type ownKey struct {
 	// highestRequest is the last slot that this node has asked for.
 	highestRequest  chain.Position
 	isPrimarySilent bool
+	// standbyFirstHeight is the last height at which this primary lets the key's standby propose first.
+	standbyFirstHeight int64
 
 	// index and previousIndex are those in the validator sets of the current and the previous height, or noValidator.
 	index, previousIndex int

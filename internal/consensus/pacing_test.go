@@ -312,3 +312,42 @@ func TestRejectedProposalsBecomeRareAndSmall(t *testing.T) {
 	node.advanceClock(time.Millisecond)
 	require.Equal(t, 1, takeEffect[BuildBlock](node).TimedOutRoundCount)
 }
+
+func TestPrimaryThatHasCaughtUpLetsStandbyProposeFirst(t *testing.T) {
+	for _, test := range []struct {
+		name             string
+		lastSigners      []int
+		laterHeightCount int
+		expected         time.Duration
+	}{
+		{"the standby has voted", []int{0, 1, 2, 3}, 0, timeouts.Hedge * 3 / 2},
+		{"the key has no other node", []int{1, 2, 3}, 0, 0},
+		{"the pool is complete", []int{0, 1, 2, 3}, standbyFirstHeightCount, 0},
+	} {
+		node := newTestNodeWithConfig(t, 0, RolePrimary, 100, 100, 100, 100)
+		commit := node.chain.SignGroup(node.validators, chain.Message{
+			Position: chain.Position{Height: 20, Step: chain.StepPrecommit}, Block: blockX,
+		}, test.lastSigners...)
+		node.handle(StartHeight{
+			Height: 21, Validators: node.validators, LastValidators: node.validators, LastCommit: commit,
+			BlockInterval: time.Second,
+		})
+		for range test.laterHeightCount {
+			node.handle(Votes{Group: node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2, 3)})
+			node.handle(StartHeight{
+				Height: node.machine.Status().Height + 1, Validators: node.validators, LastValidators: node.validators,
+				LastCommit: node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2, 3), BlockInterval: time.Second,
+			})
+		}
+		node.effects = nil
+		machine := node.machine
+		readyAt := max(machine.getDueTime(), machine.getLatePrecommitDeadline(true))
+		if test.expected > 0 {
+			node.advanceClock(readyAt + test.expected - 1 - node.now)
+			requireNoEffect[BuildBlock](node)
+			node.advanceClock(1)
+			takeEffect[BuildBlock](node)
+		}
+		require.Equal(t, test.expected, machine.getProposalHedge(machine.keys[0]), test.name)
+	}
+}

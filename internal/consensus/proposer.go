@@ -1,10 +1,18 @@
 package consensus
 
-import "github.com/haltsafe/haltsafe/internal/chain"
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
 
 // maxRefusedRounds is the number of refused proposals after which a proposer suspects that the quorum needs a
 // validator whose clock is slow. Block time then lags until that ends, and the next block corrects it.
 const maxRefusedRounds = 2
+
+// standbyFirstHeightCount is how many heights a node that has caught up needs to receive and verify the pending
+// transactions. Its blocks would be nearly empty until then.
+const standbyFirstHeightCount = 5
 
 // proposerState is the progress of the node's own proposal in one round.
 type proposerState struct {
@@ -20,7 +28,7 @@ func (m *Machine) propose(key *ownKey) {
 	if round.proposer.hasStarted || round.proposal != nil || !round.votes.canReachPolka() {
 		return
 	}
-	readyAt := max(m.getDueTime(), m.getLatePrecommitDeadline(true)) + m.getHedge(key)
+	readyAt := max(m.getDueTime(), m.getLatePrecommitDeadline(true)) + m.getProposalHedge(key)
 	if !m.hasReached(readyAt) {
 		return
 	}
@@ -40,6 +48,25 @@ func (m *Machine) propose(key *ownKey) {
 			TimedOutRoundCount: max(height.timedOutRoundCount, height.failedProposalCount+1-freeProposalCount),
 		})
 	}
+}
+
+// observeCatchUp runs at the start of a height whose predecessor this node has not decided. If the commit has a
+// precommit that the node has not requested, the key has another node.
+func (m *Machine) observeCatchUp(key *ownKey) {
+	commit := m.previous.commit
+	if key.previousIndex != noValidator && commit.Signers.Has(key.previousIndex) &&
+		key.highestRequest.Height < commit.Height {
+		key.standbyFirstHeight = commit.Height + standbyFirstHeightCount
+	}
+}
+
+// getProposalHedge is getHedge, except for a primary that has just caught up. It waits longer than its standby, but not
+// as long as the voters' shortest timeout, since the standby may have stopped.
+func (m *Machine) getProposalHedge(key *ownKey) time.Duration {
+	if m.config.Role == RolePrimary && m.height.number <= key.standbyFirstHeight {
+		return m.config.Timeouts.Hedge*3/2 + m.overloadDelay/2
+	}
+	return m.getHedge(key)
 }
 
 // isTimelyProposalRefused reports whether a block that this node's clock accepts got nil prevotes and no polka.

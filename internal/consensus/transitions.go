@@ -81,6 +81,8 @@ func (m *Machine) startHeight(event StartHeight) {
 		startedAt: m.now, number: event.Height, validators: event.Validators, votes: map[int32]*roundVotes{},
 		schedule: schedule{interval: event.BlockInterval, dueAt: m.now},
 	}
+	hasCaughtUp := m.height.number != 0 && event.LastCommit != nil &&
+		(m.height.decision == nil || event.Height > m.height.number+1)
 	switch finished := &m.height; {
 	case event.LastCommit == nil:
 		m.previous = nil
@@ -106,6 +108,9 @@ func (m *Machine) startHeight(event StartHeight) {
 	for _, key := range m.keys {
 		m.indexKey(key)
 		key.lock = lock{round: noRound}
+		if hasCaughtUp {
+			m.observeCatchUp(key)
+		}
 	}
 	m.reputation.removeFormerValidators(event.Validators)
 	m.enterRound(0, nil, nil)
