@@ -31,9 +31,13 @@ func (m *Machine) updateReachability(event Reachability) {
 }
 
 // inheritBlockDuration returns heightState.blockDuration for the height after that of decided, which this node has just
-// applied. A block that was proposed before a halt ended shows nothing about the network.
+// applied. A block that was proposed before a halt ended shows nothing about the network, but the nodes that have
+// returned from one are slow.
 func (m *Machine) inheritBlockDuration(decided *trackedBlock) time.Duration {
 	duration := m.height.blockDuration / 2
+	if m.isEndingHalt() {
+		duration = max(duration, m.config.Timeouts.Propose)
+	}
 	if decided.proposedAt.isSet && decided.proposalRound >= m.height.lateness.firstRound {
 		duration = max(duration, m.now-decided.proposedAt.at)
 	}

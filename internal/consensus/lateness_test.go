@@ -173,11 +173,11 @@ func TestInheritedBlockDurationHalvesWithEachFastBlock(t *testing.T) {
 	}
 }
 
-func TestBlockThatSpansHaltLengthensNoTimeout(t *testing.T) {
+func TestHeightAfterHaltInheritsProposeTimeout(t *testing.T) {
 	node := newLightTestNode(t)
 	node.commitSlowBlock(0)
 	node.receiveProposal(0, blockX, noRound)
 	node.handle(Reachability{Reachable: chain.Bitmap{0b1001}})
 	node.commitSlowBlock(time.Minute)
-	require.Zero(t, node.machine.height.blockDuration)
+	require.Equal(t, timeouts.Propose, node.machine.height.blockDuration)
 }

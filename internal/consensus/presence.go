@@ -100,10 +100,12 @@ func (m *Machine) isEndingHalt() bool {
 
 // isRoundHopeless reports whether, at the end of a halt, the reachable validators cannot commit in this round. A skip
 // then ends it in one step and without timeouts. On a live chain a wrong guess would cost the key a block, so there
-// the node prevotes nil instead. A bare quorum also skips at the height after a halt.
+// the node prevotes nil instead. At the height after a halt, a bare quorum skips too, and any quorum does in a round 0
+// that restarted keys have begun to skip.
 func (m *Machine) isRoundHopeless(isProposerAbsent bool) bool {
 	height, votes := &m.height, m.round.votes
-	maySkip := m.isEndingHalt() || height.presence.followsHalt && m.hasBareQuorum()
+	isBurnedForSome := m.round.number == 0 && votes.skips.nilPower > 0
+	maySkip := m.isEndingHalt() || height.presence.followsHalt && (isBurnedForSome || m.hasBareQuorum())
 	if height.presence.reachable == nil || !maySkip {
 		return false
 	}

@@ -81,3 +81,22 @@ func TestBareQuorumSkipsHopelessRoundOnlyAtHeightAfterHalt(t *testing.T) {
 		}
 	}
 }
+
+// Validator 9 is still fenced, so its vote alone could complete a polka.
+func TestSkipRoundAfterHaltThatRestartedKeysCannotCommit(t *testing.T) {
+	for _, heightDuration := range []time.Duration{time.Second, 2 * haltDuration} {
+		node := newTestNodeWithConfig(t, 5, RolePrimary, slices.Repeat([]int64{1}, 10)...)
+		node.handle(Reachability{Reachable: chain.Bitmap{0xff, 0b01}})
+		node.advanceClock(heightDuration)
+		node.commitHeight(0, 1, 2, 3, 4, 5, 6)
+		node.effects = nil
+		node.receiveVotes(0, chain.StepSkip, nilBlock, 7, 8)
+		node.requireNoRequest()
+		node.receiveVotes(0, chain.StepSkip, nilBlock, 6)
+		if heightDuration < haltDuration {
+			node.requireNoRequest()
+		} else {
+			node.takeRequest(0, chain.StepSkip, nilBlock)
+		}
+	}
+}
