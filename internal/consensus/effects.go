@@ -36,6 +36,8 @@ type BuildBlock struct {
 	// TimedOutRoundCount is the number of earlier rounds of Height in which a timeout expired, or, if that is more, of
 	// its failed proposals from the freeProposalCount-th on.
 	TimedOutRoundCount int
+	// ResumptionHalvingCount is how many times the size of the block is halved because it follows an outage.
+	ResumptionHalvingCount int
 }
 
 // Sign asks the signer for signatures, in order. The caller retries each request until it has a KeyResult.

@@ -25,6 +25,7 @@ func (m *Machine) updateReachability(event Reachability) {
 	presence := &m.height.presence
 	hadQuorum := presence.reachable != nil
 	presence.setReachable(m.height.validators, event.Reachable)
+	m.resumption.observeQuorum(m.now, m.height.number, presence.reachable != nil)
 	if !hadQuorum || presence.reachable == nil {
 		m.height.lateness = lateness{firstRound: m.round.number + 1}
 	}

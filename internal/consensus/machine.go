@@ -46,6 +46,7 @@ type Machine struct {
 	keys            []*ownKey
 	keysByPublicKey map[chain.PublicKey]*ownKey
 	reputation      reputation
+	resumption      resumption
 	// These are moving averages of the time from when a block was due to its proposal, and from there to its decision.
 	proposalTime, roundTime time.Duration
 	overloadDelay           time.Duration

@@ -45,7 +45,8 @@ func (m *Machine) propose(key *ownKey) {
 		useEarliestTime := height.refusedRoundCount >= maxRefusedRounds
 		m.emit(BuildBlock{
 			Height: height.number, Round: round.number, Proposer: key.address, UseEarliestTime: useEarliestTime,
-			TimedOutRoundCount: max(height.timedOutRoundCount, height.failedProposalCount+1-freeProposalCount),
+			TimedOutRoundCount:     max(height.timedOutRoundCount, height.failedProposalCount+1-freeProposalCount),
+			ResumptionHalvingCount: m.resumption.countHalvings(height.number),
 		})
 	}
 }

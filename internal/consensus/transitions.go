@@ -83,6 +83,7 @@ func (m *Machine) startHeight(event StartHeight) {
 	}
 	hasCaughtUp := m.height.number != 0 && event.LastCommit != nil &&
 		(m.height.decision == nil || event.Height > m.height.number+1)
+	m.resumption.observeQuorum(m.now, m.height.number+1, true)
 	switch finished := &m.height; {
 	case event.LastCommit == nil:
 		m.previous = nil

@@ -19,13 +19,14 @@ const (
 	overheadDivisor = 16
 )
 
-// reapTransactions returns the transactions of a new block, and their hashes. Each timed-out round halves their size.
-func (n *node) reapTransactions(params chain.Params, timedOutRoundCount int) ([][]byte, []chain.Hash) {
+// reapTransactions returns the transactions of a new block, and their hashes.
+func (n *node) reapTransactions(params chain.Params, request consensus.BuildBlock) ([][]byte, []chain.Hash) {
 	maxBytes := params.MaxBlockBytes
 	if n.config.ProxyApp == "" { // The pool selects by fee, which the executor would ignore in cutting an excess.
 		maxBytes -= maxBytes / overheadDivisor
 	}
-	return n.pool.Reap(max(minProposalBytes, min(maxBytes>>timedOutRoundCount, n.network.GetBlockLimit())))
+	maxBytes >>= max(request.TimedOutRoundCount, request.ResumptionHalvingCount)
+	return n.pool.Reap(max(minProposalBytes, min(maxBytes, n.network.GetBlockLimit())))
 }
 
 // truncateAfterTimeouts halves transactions, down to one, for each timed-out round but the first, which an absent
@@ -40,7 +41,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) {
 	startTime := platform.ReadBootClock()
 	n.startTask(func() error {
 		input := execution.BuildRequest{Height: height, Proposer: request.Proposer}
-		input.Transactions, input.TransactionHashes = n.reapTransactions(state.Params, request.TimedOutRoundCount)
+		input.Transactions, input.TransactionHashes = n.reapTransactions(state.Params, request)
 		if n.config.ProxyApp != "" {
 			input.Transactions = truncateAfterTimeouts(input.Transactions, request.TimedOutRoundCount)
 		}
