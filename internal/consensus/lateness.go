@@ -45,6 +45,20 @@ func (m *Machine) inheritBlockDuration(decided *trackedBlock) time.Duration {
 	return min(duration, maxInheritedBlockTimeout)
 }
 
+// getInheritedProposalDeadline counts from the start of the height, since a proposer that lags has caught up by then.
+// Several faulty proposers in a row therefore share it.
+func (m *Machine) getInheritedProposalDeadline() time.Duration {
+	return m.height.startedAt + min(m.height.blockDuration, maxInheritedSilence) + 2*m.config.Timeouts.Hedge
+}
+
+// getInheritedBlockTimeout applies only to the first proposal of a height.
+func (m *Machine) getInheritedBlockTimeout() time.Duration {
+	if m.height.failedProposalCount > 0 {
+		return 0
+	}
+	return min(m.height.blockDuration*3/2, maxInheritedBlockTimeout)
+}
+
 // observeArrival takes a proposal of round, or its valid block, that has just arrived or been built. buildDuration is
 // zero for that of another node.
 func (m *Machine) observeArrival(round int32, buildDuration time.Duration) {

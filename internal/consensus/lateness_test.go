@@ -134,18 +134,17 @@ func (n *testNode) commitSlowBlock(blockDuration time.Duration) {
 	n.commitHeight(0, 1, 2, 3)
 }
 
-// measureNilPrevoteDelay returns the time until the node prevotes nil in round 0.
+// measureNilPrevoteDelay returns the time until the node prevotes nil in the current round.
 func (n *testNode) measureNilPrevoteDelay() time.Duration {
 	start := n.now
 	for findEffect[Sign](n) < 0 {
 		n.advanceClock(10 * time.Millisecond)
 	}
-	n.takeRequest(0, chain.StepPrevote, nilBlock)
+	n.takeRequest(n.machine.Status().Round, chain.StepPrevote, nilBlock)
 	return n.now - start
 }
 
 func TestNextHeightInheritsDurationOfSlowBlock(t *testing.T) {
-	// A proposer that has just voted gets two hedges more in round 0.
 	margin := 2 * timeouts.Hedge
 	for _, test := range []struct{ blockDuration, proposalTimeout, blockTimeout time.Duration }{
 		{3 * time.Second, 3*time.Second + margin, 4500 * time.Millisecond},
@@ -160,6 +159,13 @@ func TestNextHeightInheritsDurationOfSlowBlock(t *testing.T) {
 				expected = test.blockTimeout
 			}
 			require.Equal(t, expected, node.measureNilPrevoteDelay(), "%+v, hasProposal=%v", test, hasProposal)
+
+			node.failRound(0)
+			node.effects = nil
+			if hasProposal {
+				node.receiveProposal(1, blockX, noRound)
+			}
+			require.Less(t, node.measureNilPrevoteDelay(), 3*time.Second, "the next faulty proposer gets the usual wait")
 		}
 	}
 }

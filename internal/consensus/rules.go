@@ -104,7 +104,7 @@ func (m *Machine) choosePrevote(key *ownKey, outlook outlook) (chain.BlockID, bo
 		// The polka is complete without this vote, which only opens the precommit step.
 		return m.filterByLock(key, id), true
 	}
-	deadline := m.getExpectedProposalTime() + m.getSilenceTimeout()
+	deadline := max(m.getExpectedProposalTime()+m.getSilenceTimeout(), m.getInheritedProposalDeadline())
 	if proposal := round.proposal; proposal != nil {
 		deadline = m.getDueTime() + m.getProposeTimeout()
 		block := m.height.blocks.get(proposal.Block)
@@ -117,7 +117,7 @@ func (m *Machine) choosePrevote(key *ownKey, outlook outlook) (chain.BlockID, bo
 			if !m.usesShortTimeouts() {
 				deadline += m.getProposeTimeout()
 			}
-			deadline = max(deadline, block.proposedAt.at+min(m.height.blockDuration*3/2, maxInheritedBlockTimeout))
+			deadline = max(deadline, block.proposedAt.at+m.getInheritedBlockTimeout())
 		case !block.isValid:
 			return chain.BlockID{}, true
 		case (block.isTimely || block.polka != nil) && m.isAllowedByLock(key, block):

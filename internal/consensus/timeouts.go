@@ -136,7 +136,6 @@ func (m *Machine) getSilenceTimeout() time.Duration {
 	// A second silent proposer in a row suggests that proposers are slow, as under a backlog of transactions.
 	learned += time.Duration(max(0, m.height.silentRoundCount-1)) * timeouts.Propose / 2
 	learned = min(learned, max(timeouts.Propose, m.proposalTime*5/4)) + m.overloadDelay
-	learned = max(learned, min(m.height.blockDuration, maxInheritedSilence))
 	if !m.usesShortTimeouts() {
 		return max(learned, m.getProposeTimeout())
 	}
