@@ -92,7 +92,9 @@ func (l *ledger) restoreRecords(
 			known.addedAt -= restoreBlocks
 		}
 		if hasAnswer && !known.isDelivered {
-			known.markDelivered(nil, l.clock-2*minResendBlocks-maxResendJitter)
+			if known.markDelivered(nil, l.clock-2*minResendBlocks-maxResendJitter); l.link.hasNonces {
+				known.passCount = minPassCount
+			}
 		}
 		known.hasBackup, isHeld = known.isDelivered, isHeld || known.isHeld
 		streams = intersectStreams(streams, known.streams)

@@ -58,6 +58,12 @@ func TestHolderResendsAfterAPowerLossEverywhereAndTheLossOfTheOrigin(t *testing.
 	})
 }
 
+func TestHolderResendsATransferAsSoonAsItRestoresIt(t *testing.T) {
+	holder, _ := openNonceNode(t)
+	holder.storeRequest(newRequest(1, 0, "1 0 0"))
+	require.Equal(t, []string{"1 0 0"}, listEntryTexts(holder.waitForResend(restoreBlocks+1)))
+}
+
 // The holder's pool has the first transaction, and lacks the link that would release the second.
 func TestHolderRestoresWhatItsPoolHasNotReleased(t *testing.T) {
 	origin, _ := openPlainNode(t)
