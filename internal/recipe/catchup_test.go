@@ -110,7 +110,7 @@ func TestNodeWithoutLanesFetchesEachPartOfOldBlocksOnce(t *testing.T) {
 // The slowest server needs over assemblyTimeout.
 func TestOldBlocksGetOnlySpareLoadOfServer(t *testing.T) {
 	const uplinkRate, blockCount = 2e6, 3
-	for load, expectedShare := range map[float64]float64{0.65: fullLoad - 0.65, 1: minCatchUpShare} {
+	for load, expectedShare := range map[float64]float64{0: maxCatchUpShare, 0.75: fullLoad - 0.75, 1: minCatchUpShare} {
 		c := newCluster(t, 3, 0, 0)
 		server := c.addNode(meshtest.NodeOptions{Power: 1, UplinkRate: uplinkRate})
 		lagging := c.addNode(meshtest.NodeOptions{})

@@ -14,10 +14,12 @@ const (
 	// Parts and manifests take at most servedUplinkShare of the uplink, and serveBurst of it at once.
 	servedUplinkShare = 0.6
 	serveBurst        = 20 * time.Millisecond
-	// Of that, the blocks before the last one get what the node's load lacks to fullLoad, and at least minCatchUpShare.
-	// Its votes and lanes so keep the processor and the uplink.
+	// Of that, the blocks before the last one get what the node's load lacks to fullLoad, within these shares. Its votes
+	// and lanes so keep the processor and the uplink, and a returning site spreads over many peers. The load omits the
+	// kernel's work on packets, which is most of the cost on a small machine.
 	fullLoad        = 0.85
 	minCatchUpShare = 0.025
+	maxCatchUpShare = 0.25
 	// maxRequestCount bounds the blocks that one peer has requested.
 	maxRequestCount = 12
 	// offerInterval spaces the offers of an incomplete block to one peer.
@@ -105,7 +107,8 @@ func (b *Blocks) serveRequests() {
 			duration := float64(b.sendNextItem(peer, pending)) / b.mesh.Self.UplinkRate * float64(time.Second)
 			b.servableAt += time.Duration(duration / servedUplinkShare)
 			if b.isForCatchUp(pending) {
-				b.catchUpServableAt += time.Duration(duration / max(fullLoad-b.mesh.Self.Load, minCatchUpShare))
+				share := min(max(fullLoad-b.mesh.Self.Load, minCatchUpShare), maxCatchUpShare)
+				b.catchUpServableAt += time.Duration(duration / share)
 			}
 			b.finishRequest(peer, pending)
 			idleCount = -1
