@@ -50,6 +50,7 @@ A halt proof already burns two rounds, and the round after them often has an abs
 | Check | Result |
 |---|---|
 | Simulator, with a clone and every veto lost | Rules version 4: a double signature in 17 of 40 seeds. Version 5: none in 400 |
+| The same, when `key migrate` reaches only the clone | 100 of 100, and none in 100. This was expected to stay open, but a target is continuous only if its source was, and a clone never is |
 | Simulator, all profiles | 3,000 seeds before a request covered the next height, and 1,200 others after |
 | `bare-quorum-slow-links.json`, eight seeds | First commit after 22.5 to 27.5 s, fourth after 49.7 to 60.3 s |
 | `seventy-return.json` at 50 tx/s | First commits after 1.3 to 2.2 s, fourth after 4.0 to 4.8 s |
@@ -71,6 +72,6 @@ The rows of the two scenarios predate the coverage of the next height.
 | Rules before version 5 | Nodes of 0.4.0 collect nothing on a live chain. `TestCloneThatHearsNoVetoSignsTwiceUnderEarlierRules` in `test/known` shows it |
 | The clone or its original runs 0.4.0 | It asks for no grant (`ORIGINAL_NEEDS_NO_GRANT`) |
 | A third lies, is cloned, runs 0.4.0, or has lost its grants by a restore or a migration | Two quorums then need share no attester with a memory (`CLONED=1`, `RESTORED=1`) |
-| A handover whose retirement came from a clone | The target signs the first window at once, like its source. Making it skip would cost every halted migration a collection. It was not tried |
+| A clone of a running process, memory included | It is the process that the claim and the grants name |
 
 **Tests:** `TestCloneThatHearsNoVetoNeverSignsTwice` in the simulator, `TestCloneThatHearsNoVetoGetsNoGrant`, `grant_test.go` in `safety`, `proof` and `session`, and `TestSignersOfPreviousReleaseDoNotHaltChainWithWindows`.

@@ -86,7 +86,7 @@ func (w *world) runUnheardClone() {
 		(*plannedHalt).restartImage, (*plannedHalt).restartOriginal, (*plannedHalt).restartOriginalReplica,
 		(*plannedHalt).restartAttester, (*plannedHalt).pairCloneWithPeer, (*plannedHalt).swapReplica,
 	}
-	drawElement(w.scheduler, []func(){halt.restartImage, halt.restartImage, halt.pairCloneWithPeer})()
+	drawElement(w.scheduler, []func(){halt.restartImage, halt.migrateFromImage, halt.pairCloneWithPeer})()
 	w.runFor(w.drawDuration(0, 8*time.Second))
 	for range 1 + w.random.IntN(4) {
 		// The original prevotes the block and the clone nil, and no block gets a polka.
