@@ -232,3 +232,23 @@ for 2,930 signatures (median of 120 alternations in one process), or about 0.5 m
 | The third feed sends only every 250 ms | Not built. An estimated 2 ms, and a delay of votes whenever the other two fail |
 | Idle lanes seal every 4 s instead of 2 | Not built. An estimated 1 ms, and origins would choose a dead lane for longer |
 | The origin writes its log once for each submission | Not built. An estimated 0.8 ms |
+
+### Result
+
+`jisoo.json` on a quiet machine with 32 cores, alternated, in this order. The new build also has the other changes of the same hours. The worst key signed every block.
+
+| Run | Build | CPU, ms | Blocks/s | Host, % | Transfer p99, s | Refused; unanswered | Largest node, MiB |
+|---|---|---|---|---|---|---|---|
+| All 180 s, the machine's first run | New | 95.2 | 0.97 | 80 | 4.5 | 4,315; 911 | 196 |
+| All 180 s | `3569047f` | 94.0 | 0.99 | 80 | 3.5 | 2,357; 1,200 | 174 |
+| The first 39 s, with the kill of all primaries | New | 81.0 | 1.03 | 71 | 2.4 | 5; 383 | 151 |
+| | `3569047f` | 87.6 | 1.00 | 75 | 2.7 | 83; 376 | 145 |
+| | New | 80.7 | 1.00 | 69 | 2.4 | 213; 678 | 153 |
+| | `3569047f` | 92.2 | 1.00 | 79 | 2.9 | 184; 624 | 148 |
+
+So equal conditions show a gain of 7 to 11 ms, but **no whole run has shown 88 ms.** In the first row, the machine's processors waited 242 s for those of its host, against 12 s in
+the second and under 1 s in the others. That run also touched all of its memory for the first time. An earlier first run, with a slack of 2 ms and two changes that were not kept, waited 60 s,
+and took 92.4 ms at 0.99 blocks/s. We have no whole run of the new build on a used machine, and none of the old build on a fresh one. Each return of 60 nodes adds 10 to 25 ms for 10 to 20 s.
+
+What remains, in ms per node and second on such a machine: signatures of transactions 23, and of votes and batches 8; packets and wake-ups 19; execution, store and pool 10; the
+loop 13; signers 5; RPC and the origin's log 5; collection and the monitor thread 4. The signatures are within a tenth of what this field arithmetic allows, and fewer packets cost latency.
