@@ -250,5 +250,5 @@ So equal conditions show a gain of 7 to 11 ms, but **no whole run has shown 88 m
 the second and under 1 s in the others. That run also touched all of its memory for the first time. An earlier first run, with a slack of 2 ms and two changes that were not kept, waited 60 s,
 and took 92.4 ms at 0.99 blocks/s. We have no whole run of the new build on a used machine, and none of the old build on a fresh one. Each return of 60 nodes adds 10 to 25 ms for 10 to 20 s.
 
-What remains, in ms per node and second on such a machine: signatures of transactions 23, and of votes and batches 8; packets and wake-ups 19; execution, store and pool 10; the
-loop 13; signers 5; RPC and the origin's log 5; collection and the monitor thread 4. The signatures are within a tenth of what this field arithmetic allows, and fewer packets cost latency.
+What remains, in ms per node and second on such a machine: signatures of transactions 23, and of votes and batches 8; packets and wake-ups 17; execution, store and pool 10; the
+loop 13; signers 5; RPC and the origin's log 5; collection and the monitor thread 4. No option above saves more than a tenth of the signatures, and fewer packets cost latency.
