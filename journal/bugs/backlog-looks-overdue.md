@@ -11,4 +11,6 @@ A client that had changed nodes during the halt had several origins, and all of 
 
 The resends had hidden a second fault: no recipe could name a batch of over six heights, so every voter fetched an old backlog. `ae19923b` fixed that.
 
-**Test:** `TestBacklogThatBlocksTakeIsNotResent`.
+The count at first also delayed a holder's restored transfers by three blocks.
+
+**Tests:** `TestBacklogThatBlocksTakeIsNotResent` and `TestHolderResendsATransferAsSoonAsItRestoresIt`.

@@ -5,7 +5,7 @@
 **Symptom:** Clients offered twice the capacity, and answered each refusal with the fee that it named. 419 of 1,494 requests took over 10 s, and so did 28 of 50 with a millionfold fee.
 Without an auction, a burst on thin links left thousands unanswered for the load generator's 3 s.
 
-**Cause:** No wait had an end of its own.
+**Cause:** In a burst, a halt and `thin-burst.json` in virtual time, every request that timed out at a running node already had its backup, and waited only for the lanes. No wait had an end of its own.
 
 | Wait | Its limit before |
 |---|---|

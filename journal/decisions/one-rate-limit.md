@@ -74,6 +74,8 @@ The lanes had saved three full blocks, so a halt of 20 s at 2,500 transfers a se
 In the second row, 6 MB waited in outboxes, because a client that changes nodes leaves a copy at each. The committed rule allows 1 MiB, so that a chain with little traffic accepts through a halt of minutes.
 **The cost is three times as many refusals during a halt.**
 
+With 200 validators in virtual time, the same halt ends in a p99 of 26.7 s, with 318,025 refusals. 142 submissions were unanswered, in the window of the power loss.
+
 ## Acceptance
 
 A transfer's answer waited for the period of submissions and for a lane's owner, although only its backup protects it. It now waits for those only behind a backlog.
@@ -93,4 +95,5 @@ If the origin fails within its period of submissions, its holder proposes the tr
 - The p99 of an overload is still the time in which the clients' backlog drains. Links of 25 Mbit/s with 0.1% loss carry about half their rate in transactions.
 - When a distant validator leaves the lanes and returns, the committed rate can fall to 60% for 20 s.
 - A first burst on thin links overshoots for about 2 s, since the limit starts at 2.5 MiB/s.
-- `hot-sender.json`, shortened to 35 s, commits about 2,400 transfers a second, against 2,187 before. A request of 512 KB can still miss its deadline, and its client then changes nodes.
+- **Backups still cost `hot-sender.json` about a tenth of its rate.** With `--machine small` and the seeds of [their measurement](backups.md#costs), it commits 2,050, 1,936 and 2,084 transfers a second.
+  About 5,000 transfers a run miss their deadline for lack of a backup, in requests of 512 KB. They are now refused, and their client changes nodes.
