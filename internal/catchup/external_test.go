@@ -125,6 +125,36 @@ func TestCheckLastBlockOfHaltAfterLossOfStore(t *testing.T) {
 	}
 }
 
+func TestCompareUnfinishedBlockWithResultsOfSmallValidator(t *testing.T) {
+	t.Parallel()
+	type application = executiontest.CounterApplication
+	for name, test := range map[string]struct {
+		restart       func(*application)
+		transactions  [][]byte
+		expectedError error
+	}{
+		"second reward":      {(*application).RestartProxy, nil, execution.ErrRepetitionRejected},
+		"failed transaction": {(*application).Restart, [][]byte{{7}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, interrupted := executiontest.NewNetwork(t, 0, 90, 10), &application{BlockReward: 1}
+			source := network.StartNode(t, executiontest.Options{WrapApplication: new(*interrupted).Replace})
+			options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: interrupted.Replace}
+			node := network.StartNode(t, options)
+			require.NoError(t, node.ApplyBlock(t.Context(), source.CommitBlock(t)))
+			decision := source.CommitBlock(t, test.transactions...)
+			interrupted.InterruptBlock(t, node, decision)
+			test.restart(interrupted)
+
+			node = network.StartNode(t, options)
+			syncer, _ := startEditingPeers(t, newValidatorHosts(t, network, 1, 0), node, source, []resultsEdit{keepEvents})
+			syncer.client.refreshPeers(t.Context())
+			require.NoError(t, syncer.finishBlock(t.Context(), 2, true))
+			require.ErrorIs(t, node.ApplyBlock(t.Context(), decision), test.expectedError)
+		})
+	}
+}
+
 func TestCheckUnprovenLastBlockAfterLossOfStore(t *testing.T) {
 	t.Parallel()
 	network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
@@ -139,7 +169,7 @@ func TestCheckUnprovenLastBlockAfterLossOfStore(t *testing.T) {
 	syncer, _ := connectEditingPeers(t, node, source, keepEvents)
 	syncer.client.refreshPeers(t.Context())
 	require.NoError(t, syncer.followApplication(t.Context(), 1))
-	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), execution.KnownOutcome{}))
 	require.ErrorIs(t, node.ApplyBlock(t.Context(), decision), execution.ErrRepetitionRejected)
 }
 

@@ -224,7 +224,8 @@ func (s *Syncer) finishBlock(ctx context.Context, height int64, hasTimedOut bool
 	}
 	s.setProblem(fmt.Sprintf("no peer proves the results of block %d (%v)", height, err))
 	if hasTimedOut || after.State != nil {
-		return s.config.Executor.RepeatUnfinishedBlock(ctx, after.State)
+		return s.config.Executor.RepeatUnfinishedBlock(ctx,
+			execution.KnownOutcome{ProvenState: after.State, SumReports: s.reports.sumReports})
 	}
 	return nil
 }

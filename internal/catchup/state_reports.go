@@ -63,17 +63,34 @@ func (r *stateReports) addReport(validator chain.Address, height int64, hash cha
 	}
 }
 
+// sumPower requires the mutex.
+func (r *stateReports) sumPower(hash chain.Hash) (agreeingPower, dissentingPower int64) {
+	for validator, reported := range r.hashes {
+		if power := r.before.Validators.GetPower(validator); reported == hash {
+			agreeingPower += power
+		} else {
+			dissentingPower += power
+		}
+	}
+	return agreeingPower, dissentingPower
+}
+
 // isProven reports whether over a third of the power has reported hash. It must follow takeTargets.
 func (r *stateReports) isProven(hash chain.Hash) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var power int64
-	for validator, reported := range r.hashes {
-		if reported == hash {
-			power += r.before.Validators.GetPower(validator)
-		}
-	}
+	power, _ := r.sumPower(hash)
 	return r.before.Validators.ExceedsOneThird(power)
+}
+
+// sumReports is execution.KnownOutcome.SumReports.
+func (r *stateReports) sumReports(state *chain.State) (agreeingPower, dissentingPower int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.before == nil || r.before.Height+1 != state.Height {
+		return 0, 0
+	}
+	return r.sumPower(hashState(state))
 }
 
 func (r *stateReports) hashOwnState(state *chain.State) chain.Hash {

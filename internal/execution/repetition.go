@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -29,9 +30,12 @@ func (e *Executor) checkRepetition(
 	started store.StartedBlock,
 ) error {
 	earlier, fingerprint := e.unfinished.StartedBlock, computeFingerprint(response)
-	hasFailure := slices.ContainsFunc(response.TxResults, (*abci.ExecTxResult).IsErr)
+	doubt, err := e.findDoubt(state, decision, response)
+	if err != nil {
+		return err
+	}
 	isReproduced := slices.Equal(fingerprint, earlier.RejectedFingerprint)
-	if isReproduced && earlier.IsFingerprintUnique || earlier.SeemsRestarted && (isReproduced || !hasFailure) {
+	if isReproduced && earlier.IsFingerprintUnique || earlier.SeemsRestarted && (isReproduced || doubt == "") {
 		return nil
 	}
 	started.RejectedFingerprint, started.IsFingerprintUnique = fingerprint, true
@@ -41,17 +45,38 @@ func (e *Executor) checkRepetition(
 			return err
 		}
 		started.IsFingerprintUnique = !slices.Equal(computeFingerprint(probe), fingerprint)
-		if index == 0 && !started.IsFingerprintUnique && !hasFailure {
+		if index == 0 && !started.IsFingerprintUnique && doubt == "" {
 			return nil
 		}
 	}
 	if err := e.config.Store.SaveStartedBlock(started); err != nil {
 		return err
 	}
-	if hasFailure {
-		return fmt.Errorf("a transaction has failed: %w", ErrRepetitionRejected)
+	return fmt.Errorf("%s: %w", cmp.Or(doubt, "two executions differ"), ErrRepetitionRejected)
+}
+
+// findDoubt returns why response looks like a second execution, or an empty string. Reports of under a third of the
+// power prove nothing, so they excuse a failed transaction only beside a sign of a restart.
+func (e *Executor) findDoubt(
+	state *chain.State, decision Decision, response *abci.ResponseFinalizeBlock,
+) (string, error) {
+	var agreeingPower, dissentingPower int64
+	if e.unfinished.SumReports != nil {
+		next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
+		if err != nil {
+			return "", err
+		}
+		agreeingPower, dissentingPower = e.unfinished.SumReports(next)
 	}
-	return fmt.Errorf("two executions differ: %w", ErrRepetitionRejected)
+	isSupported := agreeingPower > dissentingPower
+	switch {
+	case dissentingPower > 0 && !isSupported:
+		return "other validators report other results", nil
+	case slices.ContainsFunc(response.TxResults, (*abci.ExecTxResult).IsErr) &&
+		(!isSupported || !e.unfinished.SeemsRestarted):
+		return "a transaction has failed", nil
+	}
+	return "", nil
 }
 
 // computeFingerprint covers the application hash and the result codes.

@@ -39,9 +39,16 @@ type Process interface {
 // unfinishedBlock is what an executor knows about the block that an earlier one has started.
 type unfinishedBlock struct {
 	store.StartedBlock
-	// isReleased is set by RepeatUnfinishedBlock, as is provenState.
-	isReleased  bool
-	provenState *chain.State
+	// isReleased is set by RepeatUnfinishedBlock, as is KnownOutcome.
+	isReleased bool
+	KnownOutcome
+}
+
+// KnownOutcome is what other nodes say about the state after an unfinished block. Either field may be nil.
+type KnownOutcome struct {
+	ProvenState *chain.State
+	// SumReports returns the power of the validators that have reported state, and that of those that report another.
+	SumReports func(state *chain.State) (agreeingPower, dissentingPower int64)
 }
 
 // finalizeNewBlock executes a block whose results the store lacks.
@@ -58,8 +65,8 @@ func (e *Executor) finalizeNewBlock(
 	response, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
 	switch isRepeated := started.Height == e.unfinished.Height; {
 	case err != nil:
-	case isRepeated && e.unfinished.provenState != nil:
-		err = checkResultingState(state, decision, response, e.unfinished.provenState)
+	case isRepeated && e.unfinished.ProvenState != nil:
+		err = checkResultingState(state, decision, response, e.unfinished.ProvenState)
 	case decision.NextHeader != nil:
 		err = checkExecution(response, decision.NextHeader.AppHash, decision.CertifiedCodes)
 	case isRepeated:
@@ -72,15 +79,15 @@ func (e *Executor) finalizeNewBlock(
 	return response, err
 }
 
-// RepeatUnfinishedBlock ends ErrUnfinishedBlock without the block's results. Its execution must lead to provenState. If
-// that is nil, it must pass checkRepetition, and the call does nothing if that check has just failed.
-func (e *Executor) RepeatUnfinishedBlock(ctx context.Context, provenState *chain.State) error {
+// RepeatUnfinishedBlock ends ErrUnfinishedBlock without the block's results. Its execution must lead to
+// known.ProvenState. If that is nil, it must pass checkRepetition, and the call does nothing if that has just failed.
+func (e *Executor) RepeatUnfinishedBlock(ctx context.Context, known KnownOutcome) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if provenState == nil && e.config.HasRejectedRepetition && !e.unfinished.SeemsRestarted {
+	if known.ProvenState == nil && e.config.HasRejectedRepetition && !e.unfinished.SeemsRestarted {
 		return nil
 	}
-	e.unfinished.isReleased, e.unfinished.provenState = true, provenState
+	e.unfinished.isReleased, e.unfinished.KnownOutcome = true, known
 	return e.runHandshake(ctx, true)
 }
 

@@ -38,7 +38,7 @@ func attemptRepetition(
 ) (isCommitted bool) {
 	node := network.StartNode(t, options)
 	require.ErrorIs(t, node.GetMismatch().Cause, execution.ErrUnfinishedBlock)
-	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), execution.KnownOutcome{}))
 	require.Nil(t, node.GetMismatch())
 	err := node.ApplyBlock(t.Context(), decision)
 	require.NoError(t, node.Close())
@@ -49,7 +49,7 @@ func attemptRepetition(
 	options.HasRejectedRepetition = true
 	node = network.StartNode(t, options)
 	require.EqualValues(t, 1, node.State().Height)
-	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), execution.KnownOutcome{}))
 	require.NotNil(t, node.GetMismatch(), "the start after a rejection waits")
 	require.NoError(t, node.Close())
 	return false
@@ -101,7 +101,7 @@ func TestRepeatedBlockMustLeadToProvenState(t *testing.T) {
 	require.NoError(t, source.ApplyBlock(t.Context(), decision))
 	repeatBlock := func() error {
 		node := network.StartNode(t, options)
-		require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), source.State()))
+		require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), execution.KnownOutcome{ProvenState: source.State()}))
 		return errors.Join(node.ApplyBlock(t.Context(), decision), node.Close())
 	}
 	application.RestartProxy()

@@ -20,5 +20,5 @@ With a Cosmos SDK v0.53 application, 20 transfers and a dropped response:
 
 **What remains:** The decision lists it. `TestEmptyBlockExecutesTwiceAfterRestartOfProxy` in test/known shows one case.
 
-**Tests:** `TestCommitOnlyFirstExecutionOfUnfinishedBlock`, `TestRepeatedBlockMustLeadToProvenState`, `TestCheckUnprovenLastBlockAfterLossOfStore`, and with real processes
+**Tests:** `TestCommitOnlyFirstExecutionOfUnfinishedBlock`, `TestRepeatedBlockMustLeadToProvenState`, `TestCompareUnfinishedBlockWithResultsOfSmallValidator`, `TestCheckUnprovenLastBlockAfterLossOfStore`, and with real processes
 `proxy_restart_in_block.py` and `unseen_restart_in_block.py`.

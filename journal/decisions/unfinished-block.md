@@ -24,6 +24,9 @@ An attempt executes the block, and takes a fingerprint of hash and codes. The ap
 | No transaction failed, and a second execution gives the same fingerprint | The application discards uncommitted state |
 | The application seems restarted, and the fingerprint is that of the last attempt | The node has asked for that restart. Nothing else could commit a true failure of an application that discards uncommitted state |
 
+Validators with under a third of the power prove nothing, but their reports count by power. If they contradict the execution, the second and third way are closed. If they support it,
+the second allows failed transactions. A lying validator thus costs one restart, and cannot keep the chain halted.
+
 Otherwise the node records the fingerprint, starts again within its process, and waits. It does not exit: a service manager would restart it alone, and
 the next attempt would replace the fingerprint. An interrupted attempt erases the fingerprint, since the executions since the last restart are then unknown.
 
@@ -41,6 +44,7 @@ application is ahead of its store waits 3 s for proven results. If a peer has th
 - *Committing if any transaction succeeded* would spare most second restarts. With sequences 1 and 0 in one block, the first succeeds only in the second execution, and the paid one fails.
 - *Keeping the first fingerprint through later attempts.* If it is of a second execution, the attempt after the one that follows a restart reproduces it.
 - *A flag on disk for that wait.* A stop just after the refusal made the wrong start wait, in 2 of 20 runs.
+- *Ignoring results that prove nothing.* A model that wrote none of the code crashed a validator with 40% beside one with 30%. It minted a reward twice after a proxy's restart or a deleted `data/`, and waited for a second restart after a true failure.
 - *One further execution.* A state that alternates then reproduces the fingerprint without a restart.
 - *A marker per run instead of per block* needs no sync, but then every crash is ambiguous.
 - *Stopping without proven results* was the first version. It is provable, but a crash of all nodes then halts a chain whose applications discard uncommitted state,
@@ -48,7 +52,7 @@ application is ahead of its store waits 3 s for proven results. If a peer has th
 - *Two equal executions alone.* The SDK's second and third execution agree, with every transaction failed. Hence the condition on failures.
 - *An attempt at once.* That spoils a restarted application, which peers would have covered. Hence the wait.
 
-**What remains** needs a block whose results no third of the power has. In each case the node sees exactly what it sees in a harmless one, so a refusal would stop that one too:
+**What remains** needs a block whose results no reachable validator has or, in the second case, no third of the power. In each case the node sees exactly what it sees in a harmless one, so a refusal would stop that one too:
 
 | Wrong commit | Its harmless twin |
 |---|---|
@@ -58,6 +62,6 @@ application is ahead of its store waits 3 s for proven results. If a peer has th
 
 A state that repeats after exactly three executions also passes the first way. A refused block counts as not started, because Cosmovisor needs the refusal again after a restart of the node.
 
-**Cost:** One more `fdatasync` per block with an external application. If over two thirds of the power crash in one block, the chain resumes 3 s later.
-It needs a second restart of the applications if a transaction of that block fails, or if the nodes could not see the first one. A node that could not decide the block before the others stopped voting
+**Cost:** One more `fdatasync` per block with an external application. If a crash leaves no third of the power with the results, the chain resumes 3 s later.
+It needs a second restart of the applications if a transaction of that block fails and no validator confirms that, or if the nodes could not see the first one. A node that could not decide the block before the others stopped voting
 has no fingerprint, and needs a third restart if it sees none of them.

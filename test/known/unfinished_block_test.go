@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
 )
 
@@ -21,7 +22,7 @@ func TestEmptyBlockExecutesTwiceAfterRestartOfProxy(t *testing.T) {
 	application.InterruptBlock(t, node, decision)
 	application.RestartProxy()
 	node = network.StartNode(t, options)
-	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), nil))
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), execution.KnownOutcome{}))
 	require.NoError(t, node.ApplyBlock(t.Context(), decision))
 	require.Equal(t, []byte{0, 3}, node.State().AppHash)
 }
