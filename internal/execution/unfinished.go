@@ -104,13 +104,17 @@ func (e *Executor) checkUnfinishedBlock(appHeight int64) error {
 	if appHeight+1 != started.Height {
 		return e.config.Store.SaveStartedBlock(store.StartedBlock{})
 	}
-	listenerID := process.GetListenerID()
-	started.SeemsRestarted = started.SeemsRestarted || process.HasStartedAfterNode() ||
-		listenerID != "" && started.ListenerID != "" && listenerID != started.ListenerID
+	// A firewall can refuse a connection too, so a known listener outweighs that sign.
+	if listenerID := process.GetListenerID(); listenerID != "" && started.ListenerID != "" {
+		started.SeemsRestarted = started.SeemsRestarted || listenerID != started.ListenerID
+	} else {
+		started.SeemsRestarted = started.SeemsRestarted || process.HasStartedAfterNode()
+	}
 	if e.unfinished.StartedBlock = started; started.SeemsRestarted {
 		return cmp.Or(e.config.Store.SaveStartedBlock(started), ErrUnfinishedBlock)
 	}
-	return fmt.Errorf("%w; restart the application while the node runs, unless peers have that block", ErrUnfinishedBlock)
+	return fmt.Errorf("%w; restart the application while the node runs, unless peers prove its results",
+		ErrUnfinishedBlock)
 }
 
 // RecordApplicationExit tells the next start if the application has closed its connections inside a block. It must

@@ -58,10 +58,10 @@ func attemptRepetition(
 func TestCommitOnlyFirstExecutionOfUnfinishedBlock(t *testing.T) {
 	type application = executiontest.CounterApplication
 	// Each letter precedes a start of the node: a restart of the Application, the same Unseen, of the Proxy, or Nothing.
-	// Only the last start must commit.
+	// With F, a Firewall refuses its connections. Only the last start must commit.
 	restartByLetter := map[rune]func(*application){
 		'A': (*application).Restart, 'U': (*application).RestartBehindProxy, 'P': (*application).RestartProxy,
-		'N': func(*application) {},
+		'N': func(*application) {}, 'F': func(a *application) { a.HasRefusedConnection = true },
 	}
 	for name, test := range map[string]struct {
 		application application
@@ -73,7 +73,7 @@ func TestCommitOnlyFirstExecutionOfUnfinishedBlock(t *testing.T) {
 		"keeps":                 {application{}, []byte{0}, []string{"A", "NNA", "PA", "PNA", "UU", "NUU", "UNUU"}},
 		"keeps with failure":    {application{BlockReward: 1}, []byte{0, 7}, []string{"AA", "AU", "PPPAA", "UU"}},
 		"succeeds only later":   {application{}, []byte{1, 0}, []string{"PAA", "NUU"}},
-		"rewards empty block":   {application{BlockReward: 1}, nil, []string{"A", "NNNA", "UU", "NUU"}},
+		"rewards empty block":   {application{BlockReward: 1}, nil, []string{"A", "NNNA", "UU", "NUU", "FA"}},
 		"alternates":            {application{BlockReward: 128}, nil, []string{"NNNNA"}},
 	} {
 		for _, schedule := range test.schedules {

@@ -15,7 +15,8 @@ After a start, the first of these rules that applies decides:
 | The node has a key, and a quorum has been reachable for 3 s without results | Makes one attempt, as below |
 | Nothing | Waits |
 
-An attempt executes the block, and takes a fingerprint of hash and codes. The application *seems restarted* if its socket is a new one, it refused a connection, or it closed its connections.
+An attempt executes the block, and takes a fingerprint of hash and codes. The application *seems restarted* if its socket is a new one, it refused a connection and its socket is unknown, or it closed its connections.
+A firewall that rejected connections for 2 s once passed for a restart although the socket was unchanged; before a remote application it still does.
 
 | The attempt commits if | Because |
 |---|---|

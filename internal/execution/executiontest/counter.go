@@ -19,8 +19,8 @@ type CounterApplication struct {
 	abci.BaseApplication
 	Height int64
 	// BlockReward is added to the state by each execution.
-	BlockReward                        byte
-	DiscardsUncommitted, IgnoresCommit bool
+	BlockReward                                              byte
+	DiscardsUncommitted, IgnoresCommit, HasRefusedConnection bool
 	// AfterFinalize, if set, gives the error of FinalizeBlock.
 	AfterFinalize func(context.Context) error
 
@@ -59,7 +59,7 @@ func (a *CounterApplication) InterruptBlock(t testing.TB, node *Node, decision e
 func (a *CounterApplication) GetListenerID() string { return strconv.Itoa(a.restartCount) }
 
 // HasStartedAfterNode implements execution.Process.
-func (*CounterApplication) HasStartedAfterNode() bool { return false }
+func (a *CounterApplication) HasStartedAfterNode() bool { return a.HasRefusedConnection }
 
 // HasExited implements execution.Process.
 func (*CounterApplication) HasExited(context.Context) bool { return false }
