@@ -52,15 +52,19 @@ A halt proof already burns two rounds, and the round after them often has an abs
 | Simulator, with a clone and every veto lost | Rules version 4: a double signature in 17 of 40 seeds. Version 5: none in 400 |
 | The same, when `key migrate` reaches only the clone | 100 of 100, and none in 100. This was expected to stay open, but a target is continuous only if its source was, and a clone never is |
 | Simulator, all profiles | 3,000 seeds before a request covered the next height, and 1,200 others after |
-| `bare-quorum-slow-links.json`, eight seeds | First commit after 22.5 to 27.5 s, fourth after 49.7 to 60.3 s |
+| `bare-quorum-slow-links.json`, seeds 13 to 32 | First commit after 22.4 to 28.1 s (median 25.9), against 19.3 to 27.1 (24.8) without windows. Of 14 other runs, seed 9 **failed with 30.7 s** |
+| `dark-stake.json` at 100 tx/s | The longest block took 2.3 s, as before, and no key of the operator missed one |
+| `fence/clone_of_many_keys_in_rounds`, 1,000 keys on real processes | Two runs passed. Their vetoes came in time, so they say little about windows |
 | `seventy-return.json` at 50 tx/s | First commits after 1.3 to 2.2 s, fourth after 4.0 to 4.8 s |
 | 200 validators on small machines and three continents, 40% return; one run each | First commit after 3.8 s instead of 3.1, and the second 2.1 s later instead of about 1. Ten keys were too late for the first |
 
-The rows of the two scenarios predate the coverage of the next height.
+The row of `seventy-return.json` predates the coverage of the next height.
 
 ## Costs
 
 - A key with a halt proof misses the blocks that commit in rounds 0 to 2 until its claim is in force. That includes a key whose first claim misses block 1 of a launch.
+- **A restart after round 2 has begun costs rounds 3 to 6, and those of the next height.** The dead process had asked for them, and may hold the grant. In seed 9 the height then committed in round 9, and the next took 22 s.
+  Shorter windows would need a second collection in the usual case, and were not tried.
 - A live height that reaches round 2 has a collection, and round 3 waits for it. A key whose request misses that challenge can miss the block.
 - At 1,000 validators, a challenge and its bundle cost about 11 tokens of a live chain's budget of 8 for broadcasts. Such a height then waits until nodes stop counting the chain as live. This is calculated, not measured.
 - Windows hide defects of the other fences: without fenced rounds, 300 seeds showed no double signature. So the tests of those fences, and a third of the seeds, have rules version 4.
