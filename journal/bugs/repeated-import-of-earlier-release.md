@@ -12,4 +12,7 @@
 
 **Open:** If the upgrade follows the import before the key's nodes have passed the file's height, the root stays below the file for up to ten minutes.
 
+**An attempt that was undone:** A file counted as final only if the key already had a claim floor, which an import by 0.4.0 lacks. `TestMockChain/FinalStateFileCompletesLostLogs` passed. But, by the code, a key from
+`--no-history` has no floor either, so it would lose the remedy that exists mainly for it. A floor at that import would separate the two. It was not tried, since a floor also restricts claims and a launch.
+
 **Test:** `signer/admin` `TestStateFileBelowTrustRootCompletesNoLogs`.
