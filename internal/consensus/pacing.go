@@ -7,6 +7,9 @@ const (
 	// leaves them only remainingLagPercent of an interval, so that no burst of blocks follows.
 	maxLagIntervals     = 6
 	remainingLagPercent = 40
+	// If several slow heights add up to more than that, retainedLagIntervals are still made up. That leaves the next
+	// proposer its whole wait for regular signers.
+	retainedLagIntervals = 4
 	// maxSlowLagIntervals is how far slow signers may put the chain behind its schedule.
 	maxSlowLagIntervals = 3
 	// Rounds whose proposal is rejected wait for no timeout, and each stores a block. After freeProposalCount failed
@@ -31,9 +34,12 @@ type schedule struct {
 func (s *schedule) follow(previous schedule, proposedAt instant) {
 	if proposedAt.isSet {
 		lastDueAt := min(previous.dueAt, proposedAt.at)
-		if proposedAt.at-lastDueAt > maxLagIntervals*s.interval {
+		switch lag, maxLag := proposedAt.at-lastDueAt, maxLagIntervals*s.interval; {
+		case lag-previous.lead > maxLag:
 			lastDueAt = proposedAt.at - s.interval*remainingLagPercent/100
-		} else if !previous.isInPhase {
+		case lag > maxLag:
+			lastDueAt = proposedAt.at - retainedLagIntervals*s.interval
+		case !previous.isInPhase:
 			lastDueAt = proposedAt.at
 		}
 		s.isInPhase = true

@@ -351,3 +351,16 @@ func TestPrimaryThatHasCaughtUpLetsStandbyProposeFirst(t *testing.T) {
 		require.Equal(t, test.expected, machine.getProposalHedge(machine.keys[0]), test.name)
 	}
 }
+
+func TestScheduleRetainsLagOfSeveralSlowHeights(t *testing.T) {
+	for _, test := range []struct{ previousLag, delay, expectedLag time.Duration }{
+		{3 * time.Second, 3 * time.Second, 6 * time.Second},
+		{3 * time.Second, 4 * time.Second, retainedLagIntervals * time.Second},
+		{3 * time.Second, 7 * time.Second, time.Second * remainingLagPercent / 100},
+	} {
+		previous := schedule{interval: time.Second, dueAt: time.Minute, lead: test.previousLag, isInPhase: true}
+		next := schedule{interval: time.Second}
+		next.follow(previous, instant{at: previous.dueAt + test.previousLag + test.delay, isSet: true})
+		require.Equal(t, test.expectedLag, next.lead, "%+v", test)
+	}
+}
