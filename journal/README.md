@@ -414,6 +414,7 @@ All entries, by component:
 | [Peers that find each other again](decisions/peer-recovery.md) | partly superseded by [mesh-topology](decisions/mesh-topology.md) |
 | [Recipes](decisions/recipes.md) | current |
 | [The return of many nodes](decisions/returns.md) | current |
+| [The pace under saturation, and after halts](decisions/pace-under-saturation.md) | current |
 | [A thousand validators on the mesh](decisions/thousand-on-mesh.md) | current |
 | [The cost of a wake-up](decisions/wake-ups.md) | current |
 | [Blocks: erasure-coded shards, not compact blocks](decisions/block-dissemination.md) | superseded by [recipes](decisions/recipes.md) |
@@ -433,6 +434,7 @@ All entries, by component:
 | [One message of routes hung a node](bugs/routes-with-one-prefix.md) | fixed |
 | [A congested validator banned its honest sentry](bugs/slow-peer-is-banned.md) | fixed |
 | [A sentry served blocks at 6.9 MB/s on any link](bugs/serving-rate-never-rises.md) | fixed |
+| [Each height began with the timeouts of a fast chain](bugs/timeouts-relearned-at-each-height.md) | fixed |
 | [With a stale address book, a node dialed its seed only after minutes](bugs/stale-address-book.md) | fixed |
 | [B93: one false parity chunk halts the chain](bugs/093-false-parity.md) | code replaced by [recipes](decisions/recipes.md) |
 | [B94: long statement paths get honest sentries banned](bugs/094-statement-paths.md) | code replaced by [statement-waves](decisions/statement-waves.md) |
