@@ -94,6 +94,8 @@ If the origin fails within its period of submissions, its holder proposes the tr
 
 - The p99 of an overload is still the time in which the clients' backlog drains. Links of 25 Mbit/s with 0.1% loss carry about half their rate in transactions.
 - When a distant validator leaves the lanes and returns, the committed rate can fall to 60% for 20 s.
+- On 260 one-core machines at 10,000 transfers a second, the median acceptance fell from 314 to 175 ms, and its p99 rose from 1.0 to 1.8 s (one run each). For 25 s the busiest sender
+  was at a node that accepted only about 190 kB a second. Whether that node's core, its holder or its lanes were the limit is not known. A slow holder is replaced only after a timeout.
 - A first burst on thin links overshoots for about 2 s, since the limit starts at 2.5 MiB/s.
 - **Backups still cost `hot-sender.json` about a tenth of its rate.** With `--machine small` and the seeds of [their measurement](backups.md#costs), it commits 2,050, 1,936 and 2,084 transfers a second.
   About 5,000 transfers a run miss their deadline for lack of a backup, in requests of 512 KB. They are now refused, and their client changes nodes.
