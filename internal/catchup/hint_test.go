@@ -83,6 +83,15 @@ func TestAcceptHintOnlyForBlockWhosePartsMostPeersServe(t *testing.T) {
 	require.True(t, syncer.acceptsHint(p2p.ID{1}, 100-maxHintLag, true), "one peer claims that the block is old")
 }
 
+func TestAssembleFewerLargeBlocksAtOnce(t *testing.T) {
+	var syncer Syncer
+	state := &chain.State{Params: chain.Params{MaxBlockBytes: 4 << 20}}
+	for blockBytes, expectedDepth := range map[int64]int64{0: maxAssemblyDepth, 2 << 20: 6, 4 << 20: minAssemblyDepth} {
+		syncer.recentBlockBytes.Store(blockBytes)
+		require.Equal(t, expectedDepth, syncer.computeAssemblyDepth(state), "blocks of %d bytes", blockBytes)
+	}
+}
+
 func TestRejectPeerThatSendsUnrequestedHint(t *testing.T) {
 	network, source := newSource(t, executiontest.Options{})
 	hosts, assembler := p2ptest.NewHosts(t, 2), &storeAssembler{source: source, lacksLanes: true}

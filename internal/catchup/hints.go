@@ -14,6 +14,8 @@ const (
 	minAssemblyDepth = 3
 	maxAssemblyDepth = 8
 	maxAssemblyBytes = 32 << 20
+	// They should also take no more than targetAssemblyBytes, since each peer holds them all in memory.
+	targetAssemblyBytes = 12 << 20
 	// maxHintLag is the number of blocks whose hints a peer keeps. It serves their parts for longer.
 	maxHintLag = 48
 	// From minDistantRoundTrip on, packet loss can slow one connection to a fraction of the chain's rate.
@@ -50,8 +52,15 @@ func (s *Syncer) fetchBlockOrHint(ctx context.Context, height int64, followsLane
 	fetched, err := s.acceptBlock(answer, height, s.newHeadVerifier(ctx, height))
 	if err == nil {
 		fetched.signersHash = signersHash
+		size := int64(len(fetched.encoded))
+		s.recentBlockBytes.Store(max(size, (s.recentBlockBytes.Load()*3+size)/4))
 	}
 	return fetched, err
+}
+
+func (s *Syncer) computeAssemblyDepth(state *chain.State) int64 {
+	depth := min(maxAssemblyBytes/state.Params.MaxBlockBytes, targetAssemblyBytes/max(s.recentBlockBytes.Load(), 1))
+	return min(max(depth, minAssemblyDepth), maxAssemblyDepth)
 }
 
 // assembleBlock waits until height is within the assembly depth. It returns nil unless the node's latest validators,
@@ -60,8 +69,7 @@ func (s *Syncer) assembleBlock(ctx context.Context, height int64, answer *reply)
 	s.hintCount.Add(1)
 	defer s.hintCount.Add(-1)
 	state := s.config.Executor.State()
-	depth := min(max(maxAssemblyBytes/state.Params.MaxBlockBytes, minAssemblyDepth), maxAssemblyDepth)
-	for ; height > state.Height+depth; state = s.config.Executor.State() {
+	for ; height > state.Height+s.computeAssemblyDepth(state); state = s.config.Executor.State() {
 		if sleep(ctx, refillInterval/2) != nil {
 			return nil, signersHash
 		}

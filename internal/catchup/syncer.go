@@ -111,6 +111,8 @@ type Syncer struct {
 	problem, repairProblem atomic.Value
 	// hintCount counts the fetches that have a hint, and so no outstanding request.
 	hintCount atomic.Int64
+	// recentBlockBytes is a maximum that decays with each fetched block.
+	recentBlockBytes atomic.Int64
 	// backfillTime, of platform.ReadBootClock, is the earliest time at which skipped blocks are fetched.
 	backfillTime atomic.Int64
 	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.

@@ -19,8 +19,9 @@ const (
 	maxBlockCount      = 8
 	maxSmallBlockCount = 32
 	maxHeldBytes       = 48 << 20
-	// A block of an earlier height stays for servingPeriod after a peer's last request.
-	servingPeriod = 3 * time.Second
+	// A block of an earlier height stays for servingPeriod after a peer's last request. That peer may fetch lower
+	// blocks first.
+	servingPeriod = 10 * time.Second
 	// progressInterval spaces the calls of HandleProgress.
 	progressInterval = 100 * time.Millisecond
 	// commitPollInterval spaces the searches for missing precommits.
@@ -172,16 +173,30 @@ func (b *Blocks) isFull() bool {
 	return len(b.blocks) >= maxSmallBlockCount || len(b.blocks) >= maxBlockCount && byteCount >= maxHeldBytes
 }
 
-// trackBlock evicts the oldest block that is not needed, or else the oldest that is only proposed, or else the oldest.
+// selectEvictedIndex returns that of the block of an earlier height that no peer has requested for longest, or else of
+// the oldest that is not needed, or else of the oldest that is only proposed, or else of the oldest.
+func (b *Blocks) selectEvictedIndex() int {
+	index := -1
+	for candidate, block := range b.blocks {
+		if block.Height < b.getNextHeight()-1 && (index < 0 || block.servedUntil < b.blocks[index].servedUntil) {
+			index = candidate
+		}
+	}
+	if index < 0 {
+		index = slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !b.isNeeded(block) })
+	}
+	if index < 0 {
+		index = max(0, slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !block.isRequired }))
+	}
+	return index
+}
+
 func (b *Blocks) trackBlock(key blockKey) *trackedBlock {
 	if block := b.findBlock(key); block != nil {
 		return block
 	}
 	for b.isFull() {
-		index := slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !b.isNeeded(block) })
-		if index < 0 {
-			index = max(0, slices.IndexFunc(b.blocks, func(block *trackedBlock) bool { return !block.isRequired }))
-		}
+		index := b.selectEvictedIndex()
 		b.blocks[index].endAssembly(nil)
 		b.blocks = slices.Delete(b.blocks, index, index+1)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/tree"
+	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/mesh/meshtest"
 )
 
@@ -48,6 +49,10 @@ func TestAssembleMissedBlockFromHint(t *testing.T) {
 	}
 }
 
+func newHint(proposal Proposal) []byte {
+	return append([]byte{0, 0}, encodeRecipe(proposal.Content, nil, 0)...)
+}
+
 // storeOldBlocks gives servers blocks of 400 kB in their stores, from testHeight on, and returns them with their hints.
 func (c *cluster) storeOldBlocks(count int, servers ...*testNode) (proposals []Proposal, hints [][]byte) {
 	for range count {
@@ -55,8 +60,7 @@ func (c *cluster) storeOldBlocks(count int, servers ...*testNode) (proposals []P
 		for _, server := range servers {
 			server.storedBlocks[proposal.Block] = proposal.Content.Encoded
 		}
-		hint := append([]byte{0, 0}, encodeRecipe(proposal.Content, nil, 0)...)
-		proposals, hints = append(proposals, proposal), append(hints, hint)
+		proposals, hints = append(proposals, proposal), append(hints, newHint(proposal))
 	}
 	c.setHeight(testHeight+30, servers...)
 	return proposals, hints
@@ -105,6 +109,51 @@ func TestNodeWithoutLanesFetchesEachPartOfOldBlocksOnce(t *testing.T) {
 	c.Run(servingPeriod)
 	c.setHeight(testHeight+50, servers...)
 	require.Empty(t, servers[0].blocks.blocks)
+}
+
+func TestFetchContinuesOnceServerHasReadDroppedBlockAgain(t *testing.T) {
+	c := newCluster(t, 6, 2, 1)
+	server, lagging := c.nodes[0], c.nodes[1]
+	results := lagging.startAssemblies(c.storeOldBlocks(1, server))
+	require.True(t, c.RunUntil(time.Second, func() bool { return c.partCount > 0 }))
+	server.Call(func() { server.blocks.blocks = nil })
+	require.True(t, c.RunUntil(restartInterval/2, func() bool { return results[0] != nil }))
+}
+
+func TestAskAllPeersIfNearestOnesAreSlow(t *testing.T) {
+	c := newCluster(t, 7, 1, 0)
+	lagging := c.nodes[0]
+	for index := range firstSourceCount + 1 {
+		server := c.addNode(meshtest.NodeOptions{Power: 1})
+		c.Connect(server.Node, lagging.Node, time.Duration(1+index)*time.Millisecond)
+		if index < firstSourceCount {
+			server.UplinkRate, server.Mesh.Self.UplinkRate = 1e6, 1e6
+		}
+	}
+	c.Run(time.Second)
+	proposal := c.newProposal(chain.RulesV4, c.newTransactions(10_000))
+	for _, server := range c.nodes[1:] {
+		server.Call(func() {
+			block := server.blocks.trackBlock(blockKey{testHeight, proposal.Block})
+			block.servedUntil = mesh.Never
+			server.blocks.addLocalCopy(block, proposal.Content.Encoded, nil)
+		})
+	}
+	c.setHeight(testHeight+30, c.nodes[1:]...)
+	results := lagging.startAssemblies([]Proposal{proposal}, [][]byte{newHint(proposal)})
+	require.True(t, c.RunUntil(3*slowFetchDelay, func() bool { return results[0] != nil }))
+}
+
+func TestEvictOldBlockThatNoPeerHasRequestedForLongest(t *testing.T) {
+	blocks := newCluster(t, 8, 1, 0).nodes[0].blocks
+	blocks.SetAppliedHeight(100)
+	current := blocks.trackBlock(blockKey{Height: 101})
+	for height := range int64(maxSmallBlockCount) {
+		blocks.trackBlock(blockKey{Height: height}).servedUntil = time.Duration(100 - height)
+	}
+	require.Same(t, current, blocks.findBlock(current.blockKey))
+	require.NotNil(t, blocks.findBlock(blockKey{Height: 0}))
+	require.Nil(t, blocks.findBlock(blockKey{Height: maxSmallBlockCount - 2}))
 }
 
 // The slowest server needs over assemblyTimeout.

@@ -22,9 +22,11 @@ const (
 	// A node at either of these may still be receiving earlier batches, so it counts what is missing as late.
 	saturatedLoad     = 0.95
 	saturatedSlowdown = 2
-	// It asks firstSourceCount peers, and all others if these lack a part after searchDelay.
+	// It asks firstSourceCount peers, and all others if these lack a part after searchDelay, or still send after
+	// slowFetchDelay.
 	firstSourceCount = 3
 	searchDelay      = 100 * time.Millisecond
+	slowFetchDelay   = 500 * time.Millisecond
 	// A request expires after a round trip and stallTimeout, unless a part of the block has arrived within stallTimeout.
 	stallTimeout = 200 * time.Millisecond
 	// After restartInterval without a part, every peer is asked again.
@@ -155,7 +157,7 @@ func (b *Blocks) continueFetch(block *trackedBlock) {
 		}
 	}
 	if now >= block.fetchAt+searchDelay && (block.manifest == nil || len(unoffered) > 0) ||
-		block.hasSegment(segmentOmitted) && block.firstSource != nil {
+		block.hasSegment(segmentOmitted) && block.firstSource != nil || now >= block.fetchAt+slowFetchDelay {
 		block.stage = stageAllSources
 	}
 	virtual.Charge(virtual.TableLookup, 10*len(block.sources))
@@ -314,6 +316,9 @@ func (b *Blocks) handleOffer(from *peerState, key blockKey, isAnswer bool, offer
 		delay := min(max(1, b.mesh.Now()-asked.requestedAt-asked.RoundTrip), maxQueueDelay)
 		block.queueDelay = min(delay, cmp.Or(block.queueDelay, delay))
 		switch {
+		case len(asked.offered) > 0 && len(offered) == 0 && block.isAwaited():
+			// The peer has dropped an old block, and offers it again once it has read it from its store.
+			asked.isSuspect = true
 		case len(asked.offered) > 0 && (asked.owesManifest || len(asked.owedParts) > 0):
 			// The peer has not sent what it offered. It is not asked again before the next restart.
 			asked.isSuspect, asked.owesManifest, asked.owedParts = true, false, nil

@@ -21,12 +21,12 @@ const (
 	minCatchUpShare = 0.025
 	maxCatchUpShare = 0.25
 	// maxRequestCount bounds the blocks that one peer has requested.
-	maxRequestCount = 12
+	maxRequestCount = 16
 	// offerInterval spaces the offers of an incomplete block to one peer.
 	offerInterval = 30 * time.Millisecond
 	// Blocks are read from the store one at a time, at most each minLoadInterval and at loadedBytesPerSecond.
 	minLoadInterval      = 20 * time.Millisecond
-	loadedBytesPerSecond = 8 << 20
+	loadedBytesPerSecond = 16 << 20
 	// maxServedLag bounds how far below the current height a block is loaded. Catch-up serves earlier ones
 	// whole.
 	maxServedLag = maxHintCount + 16

@@ -16,9 +16,9 @@ Each node of a returning region also fetched its own copy across the ocean.
 | A hint from every peer | In rolling restarts among near peers, a return took 4.6, 4.9 and 3.1 s in the median, against 4.1, 3.1 and 3.1. Each source must also read the block |
 | The choice once for each block, by the best peer | When that peer was busy, a distant one sent the whole block, in 6 to 7 s. The choice is now made for each request |
 
-A server keeps a requested block for 3 s, where each commit had dropped it. It serves old blocks only with what its load lacks to 85%, as it does whole ones.
+A server keeps a requested block for 10 s, where each commit had dropped it. It serves old blocks only with what its load lacks to 85%, and at most a quarter of its uplink.
 A node accepts a hint only if most peers are within 48 blocks of it. The first version accepted any, so one peer could name an old block that no other serves, and trickle its parts.
-Hints arrive 16 blocks ahead, and eight blocks are assembled at once, lowest first.
+Hints arrive 16 blocks ahead, and up to eight blocks are assembled at once, lowest first.
 
 ## Results
 
@@ -40,6 +40,20 @@ The chain kept 0.97 to 1.00 blocks/s in all but one of these runs. In the first 
 With the cores exchanged, both made 1.00. In a profile of such a return, the servers' reads took 5% of the busy time, since every peer reads every block.
 
 A node joins the lanes early only after 2 s, and with under half a core. One that lacks CPU time is faster without them, since certified results save it the signature checks.
+
+### Large blocks
+
+Later runs with the empty disks took 27 to 33 s, and showed servers idle for seconds. Three nodes each asked for eight blocks of 3 MB, a server holds 16, and it dropped the one that it had read first,
+which was the lowest. The requester then took it for a withholder until its restart of 4 s. Three runs of each, which end 32 s after the return:
+
+| Each row adds to the one above | Median node, s | Nodes back in time |
+|---|---|---|
+| None | 26, and twice over 32 | All in one run |
+| All peers are asked after 500 ms | 24, 29, and over 32 | All in two runs |
+| A peer that has dropped the block is asked again, and keeps it for 10 s instead of 3 | Over 32 | All in no run |
+| **At most 12 MiB at once, eviction by the last request, and reads of 16 MiB/s instead of 8** | 19, 21, 22 | All, within 27 s |
+
+The first three rows differ by no more than their noise, and each rule rests on its unit test. The chain kept its pace, but committed only 650 to 700 of 750 tx/s, as before any change.
 
 ## Batches that never arrive
 
