@@ -55,6 +55,9 @@ which was the lowest. The requester then took it for a withholder until its rest
 
 The first three rows differ by no more than their noise, and each rule rests on its unit test. The chain kept its pace, but committed only 650 to 700 of 750 tx/s, as before any change.
 
+With the last row, in one run each, the region took 10.3 and 13.1 s, and the pair at 1.6 MB/s 8.7. Two layouts were slower than in the first table: the real pair at 2.8 MB/s took 23.7 s,
+on another seed and a busier host, and the small machines 15.3 and 21.6. Their two runs in between had taken 12.1 to 13.8, and 16.5 to 18.2.
+
 ## Batches that never arrive
 
 A node that ends a halt lacks the batches from before its start. It waited for them as for late ones: 150 ms, 600 ms on a saturated host, and up to 4 s with a full downlink.
