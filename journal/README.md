@@ -86,6 +86,7 @@ All entries, by component:
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
 | [A home from before its chain let a key sign a reused chain ID](bugs/home-that-names-no-chain.md) | **partly open** |
 | [Eight ways in which a clone stayed unfenced beside its original](bugs/clone-outlasts-veto.md) | **partly open** |
+| [Windows stalled a key whose replica was cut off from its peers](bugs/windows-beside-cut-off-replica.md) | fixed |
 | [A key without a history restarted its chain at height 1](bugs/001-restart-at-genesis.md) | fixed |
 | [One replica signed alone beside the other two](bugs/002-majorities-around-growth.md) | fixed |
 | [Operator statements had no scope and no end](bugs/003-statement-scope.md) | fixed |

@@ -235,7 +235,7 @@ func (r *Replica) completeRead(key *keyState, read *majorityRead, attestation *p
 // signGrantRequest sends nothing while the replica cannot sign in window. The node then asks again.
 func (r *Replica) signGrantRequest(node *subscription, window protocol.Window) {
 	key := node.key
-	if grant, isAllowed := key.NewGrant(window); isAllowed && key.signer != nil {
+	if grant, isAllowed := key.NewGrant(window, r.listSigners); isAllowed && key.signer != nil {
 		signature := key.signer(grant.SignBytes(key.ChainID, key.chain.GetGenesisHash()))
 		r.sendControl(node.connection, key.id, protocol.ReplicaControl{
 			GrantRequest: &protocol.GrantRequest{Grant: grant, Signature: signature},

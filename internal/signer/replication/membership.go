@@ -100,6 +100,15 @@ func (r *Replica) canSignWith(group *safety.Group, peer *peer) bool {
 	return group.IsConfirmed(peer.index) && peer.isAlive(group.GetIncarnations()[peer.index].Random, r.now)
 }
 
+// listSigners is a safety.SignerLister.
+func (r *Replica) listSigners(group *safety.Group) (isSigner [protocol.MaxReplicas]bool) {
+	isSigner[r.config.Index] = true
+	for _, peer := range r.peers {
+		isSigner[peer.index] = r.canSignWith(group, peer)
+	}
+	return isSigner
+}
+
 func (r *Replica) countLiveMembers(group *safety.Group) int {
 	if !group.IsMember() {
 		return 0

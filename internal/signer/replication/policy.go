@@ -95,7 +95,7 @@ func (r nativePolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 		status.Machines = key.GetMachines()
 	}
 	status.Announcements = key.ListAnnouncements()
-	status.UsesGrants, status.GrantedWindows = true, key.ListGrantedWindows()
+	status.UsesGrants, status.GrantedWindows = true, key.ListGrantedWindows(r.listSigners)
 	status.ShownHeight, status.LostClusterID = key.getShownHeight(), key.GetLostClusterID()
 	status.AwaitsPendingClaims, status.IsTargetDead = key.AwaitsPendingClaims(), key.GetRequester().IsTargetDead
 	if highest := key.chain.highest; highest != nil {

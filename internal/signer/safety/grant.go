@@ -68,23 +68,22 @@ func (k *KeyState) newGrantTarget(group *Group, isIncluded [protocol.MaxReplicas
 	return protocol.NewGrantTarget(k.process.ClusterID, processes)
 }
 
-// listSigners marks this replica, and the peers that it signs with at height.
-func (k *KeyState) listSigners(height int64) [protocol.MaxReplicas]bool {
-	isSigner := k.GetGroupAt(height).isConfirmed
-	isSigner[k.process.Index] = true
-	return isSigner
-}
-
 // LacksGrant reports whether the replica needs another grant for a vote at position.
 func (k *KeyState) LacksGrant(position chain.Position) bool {
-	return !k.isGranted(position, k.listSigners(position.Height))
+	isSigner := k.GetGroupAt(position.Height).isConfirmed
+	isSigner[k.process.Index] = true
+	return !k.isGranted(position, isSigner)
 }
 
-// ListGrantedWindows returns those from the proven height on in which the replica can sign with its current peers.
-func (k *KeyState) ListGrantedWindows() (windows []protocol.Window) {
+// SignerLister marks the replica itself, and the peers that it can sign with now in a group. A replica that is cut off
+// would otherwise request, and report, grants that keep the window from the majority.
+type SignerLister func(*Group) [protocol.MaxReplicas]bool
+
+// ListGrantedWindows returns those from the proven height on in which the replica can sign now.
+func (k *KeyState) ListGrantedWindows(listSigners SignerLister) (windows []protocol.Window) {
 	for _, grant := range k.grants {
 		isNew := grant.Height >= k.provenHeight && !slices.Contains(windows, grant.Window)
-		if isNew && k.hasGrant(grant.Window, k.listSigners(grant.Height)) {
+		if isNew && k.hasGrant(grant.Window, listSigners(k.GetGroupAt(grant.Height))) {
 			windows = append(windows, grant.Window)
 		}
 	}
@@ -92,12 +91,14 @@ func (k *KeyState) ListGrantedWindows() (windows []protocol.Window) {
 }
 
 // NewGrant returns the grant of window that the replica may request, or false if it cannot sign there.
-func (k *KeyState) NewGrant(window protocol.Window) (protocol.Grant, bool) {
-	group, isSigner, progress := k.GetGroupAt(window.Height), k.listSigners(window.Height), k.chain.current
+func (k *KeyState) NewGrant(window protocol.Window, listSigners SignerLister) (protocol.Grant, bool) {
+	group, progress := k.GetGroupAt(window.Height), k.chain.current
 	lastIndex := protocol.FindWindow(progress.height, progress.highestProvenRound).Index + maxWindowLead
-	target := k.newGrantTarget(group, isSigner)
-	grant := protocol.Grant{Validator: k.key.PublicKey.Address(), Window: window, Target: target}
-	hasMajority := k.process.Count == 1 || slices.Contains(group.isConfirmed[:], true)
+	isSigner := listSigners(group)
+	grant := protocol.Grant{Validator: k.key.PublicKey.Address(), Window: window}
+	grant.Target = k.newGrantTarget(group, isSigner)
+	isSigner[k.process.Index] = false
+	hasMajority := k.process.Count == 1 || slices.Contains(isSigner[:], true)
 	return grant, group.IsMember() && hasMajority && window.Height == progress.height && window.Index <= lastIndex
 }
 

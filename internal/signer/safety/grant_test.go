@@ -22,6 +22,10 @@ func newGrant(height int64, windowIndex int32, processes ...uint64) protocol.Gra
 	}
 }
 
+func listConfirmed(group *safety.Group) [protocol.MaxReplicas]bool {
+	return [protocol.MaxReplicas]bool{true, group.IsConfirmed(1), group.IsConfirmed(2)}
+}
+
 func (f *fixture) proveGrant(grant protocol.Grant) safety.Effects {
 	answers := f.testChain.Attest(f.testChain.NewGrantChallenge(publicKey, grant),
 		prooftest.NewAttestation(protocol.StateContinuous, chain.Position{}))
@@ -69,14 +73,15 @@ func TestLaterWindowNeedsGrantOfMajorityThatSignsTogether(t *testing.T) {
 	}
 	f.proveGrant(newGrant(3, 2, 'a', 'b', 0))
 	require.Equal(t, protocol.OutcomeFenced, f.checkRound(firstGrantedRound, chain.StepPrevote))
-	require.ElementsMatch(t, []protocol.Window{{Height: 3, Index: 2}, {Height: 4, Index: 1}}, f.ListGrantedWindows())
+	require.ElementsMatch(t, []protocol.Window{{Height: 3, Index: 2}, {Height: 4, Index: 1}},
+		f.ListGrantedWindows(listConfirmed))
 
 	require.True(t, f.proveGrant(newGrant(3, 1, 'a', 'b', 0)).IsStatusChanged)
 	require.False(t, f.proveGrant(newGrant(3, 1, 'a', 'b', 0)).IsStatusChanged)
 	require.Zero(t, f.checkRound(firstGrantedRound, chain.StepPrevote))
 
 	f.commitBlock()
-	require.Equal(t, []protocol.Window{{Height: 4, Index: 1}}, f.ListGrantedWindows())
+	require.Equal(t, []protocol.Window{{Height: 4, Index: 1}}, f.ListGrantedWindows(listConfirmed))
 	require.False(t, f.LacksGrant(chain.Position{Height: 3, Round: firstGrantedRound, Step: chain.StepPrecommit}))
 }
 
@@ -106,13 +111,13 @@ func TestQueriedVoteIsIssuedOnlyOnGrantedPeers(t *testing.T) {
 
 func TestReplicaRequestsOnlyNearWindowForItsMajority(t *testing.T) {
 	isAllowed := func(f *fixture, height int64, index int32) bool {
-		_, isAllowed := f.NewGrant(protocol.Window{Height: height, Index: index})
+		_, isAllowed := f.NewGrant(protocol.Window{Height: height, Index: index}, listConfirmed)
 		return isAllowed
 	}
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	require.False(t, isAllowed(f, 3, 1), "no peer has joined")
 	f.applyEvent(f.newJoin(2))
-	grant, _ := f.NewGrant(protocol.Window{Height: 3, Index: 1})
+	grant, _ := f.NewGrant(protocol.Window{Height: 3, Index: 1}, listConfirmed)
 	require.Equal(t, newGrant(3, 1, 'a', 0, 'w'), grant)
 	require.True(t, isAllowed(f, 3, 2))
 	require.False(t, isAllowed(f, 3, 3))

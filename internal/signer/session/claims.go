@@ -165,6 +165,7 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 	isContinuous := func(status *protocol.KeyStatus) bool {
 		return status.GetGroup(sequence).State == protocol.StateContinuous
 	}
+	isResumed := func(status *protocol.KeyStatus) bool { return status.GetGroup(sequence).IsResumed }
 	isOutdated := func(status *protocol.KeyStatus) bool { return isReplaced(latest, status) }
 	switch absentCount := d.presence.absentCount; {
 	case owner == nil:
@@ -178,6 +179,9 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 	case !latest.IsBound() || !owner.HasMajority(isContinuous) && owner.CountMatching(isMember) == len(owner):
 		return owner, 0
 	case !owner.HasMajority(isContinuous) || owner.CountMatching(isOutdated) > 0 || d.hasNewOperator(owner, latest):
+		return owner, claimDelay
+	// That replica signs no first window, and may be in the only majority whose replicas reach each other.
+	case protocol.HasWindows(d.View.State.Rules) && owner.CountMatching(isResumed) > 0:
 		return owner, claimDelay
 	// Two members that cannot reach each other give the third no peer proof.
 	case absentCount > 0 && owner.CountMatching(isMember) < len(owner):

@@ -63,3 +63,45 @@ func TestNoGrantIsRequestedWithoutReachableQuorum(t *testing.T) {
 	network.run(5 * time.Second)
 	require.False(t, first.hasGrant(1))
 }
+
+// startCutCluster returns a halted network whose first key has replica 0 cut off, and a halt proof on replica 1.
+func startCutCluster(t *testing.T) (*network, *node) {
+	network, first := startWindowNetwork(t)
+	for range 4 {
+		network.commitInGrantedRound()
+	}
+	require.Equal(t, protocol.StateContinuous, first.getStatus().State)
+	network.Isolate(first.cluster.Replicas[0])
+	first.cluster.Restart(1, nil, "")
+	first.restart(first.cluster.Replicas...)
+	network.runUntil(first.isReplicaResumed)
+	return network, first
+}
+
+func (n *node) isReplicaResumed() bool {
+	status := n.cluster.GetStatuses(n.key)[1]
+	return status.GetGroup(status.Claims.Latest.GetSequence()).IsResumed
+}
+
+func (n *network) commitInGrantedRound() {
+	n.enterRound(3)
+	n.run(time.Second)
+	n.commitBlocks(1)
+}
+
+func TestReplicaThatIsCutOffTakesNoWindow(t *testing.T) {
+	network, first := startCutCluster(t)
+	network.enterRound(7)
+	network.run(2 * time.Second)
+	require.False(t, first.hasGrant(2), "the replica that is cut off reports a grant")
+	requireOutcome(t, protocol.OutcomeSigned, first.vote(7, chain.StepPrevote, noBlock))
+}
+
+func TestResumedReplicaBesideContinuousMajorityClaims(t *testing.T) {
+	network, first := startCutCluster(t)
+	for range 4 {
+		network.commitInGrantedRound()
+	}
+	require.False(t, first.isReplicaResumed())
+	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepPrevote, noBlock))
+}
