@@ -436,6 +436,7 @@ All entries, by component:
 | [A congested validator banned its honest sentry](bugs/slow-peer-is-banned.md) | fixed |
 | [A sentry served blocks at 6.9 MB/s on any link](bugs/serving-rate-never-rises.md) | fixed |
 | [Each height began with the timeouts of a fast chain](bugs/timeouts-relearned-at-each-height.md) | fixed |
+| [After a reordered block, every node fetched the next ones](bugs/skipped-transactions-fetched-again.md) | fixed |
 | [With a stale address book, a node dialed its seed only after minutes](bugs/stale-address-book.md) | fixed |
 | [B93: one false parity chunk halts the chain](bugs/093-false-parity.md) | code replaced by [recipes](decisions/recipes.md) |
 | [B94: long statement paths get honest sentries banned](bugs/094-statement-paths.md) | code replaced by [statement-waves](decisions/statement-waves.md) |

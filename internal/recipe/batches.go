@@ -127,10 +127,10 @@ func (s *batchStore) expireBatches(height int64, now time.Duration) {
 	})
 }
 
-// listNameableBatches returns the batches that other nodes still retain, oldest first. It omits those that are
-// committed entirely.
+// listNameableBatches returns the batches that other nodes still retain, oldest first. Those that are committed
+// entirely stay, since a transaction that a block has put before its predecessor is proposed again.
 func (s *batchStore) listNameableBatches(height int64, now time.Duration) []*retainedBatch {
 	return slices.DeleteFunc(slices.Clone(s.queue), func(held *retainedBatch) bool {
-		return held.committedCount == len(held.transactions) || held.isExpired(height+heightMargin, now+periodMargin)
+		return held.isExpired(height+heightMargin, now+periodMargin)
 	})
 }

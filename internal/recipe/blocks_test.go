@@ -429,3 +429,20 @@ func TestFetchBesideLateBatchesOnlyIfTheyTrickle(t *testing.T) {
 		require.Equal(t, test.expectsFetch, c.partCount > 0, name)
 	}
 }
+
+// A block that puts a transaction before its predecessor leaves it in the pool.
+func TestNameTransactionsThatACommittedBlockHasSkipped(t *testing.T) {
+	c := newCluster(t, 15, 3, 2)
+	transactions := c.newTransactions(1000)
+	deliverBatches(transactions, c.nodes...)
+	first := c.newProposal(chain.RulesV4, transactions)
+	c.publishProposal(first)
+	c.waitForBlock(time.Second, first, c.nodes[1:]...)
+	c.state.LastBlockID = first.Block
+	c.setHeight(testHeight, c.nodes...)
+
+	second := c.moveProposal(c.newProposal(chain.RulesV4, transactions[1:]), testHeight+1, 0)
+	c.publishProposal(second)
+	c.waitForBlock(time.Second, second, c.nodes[1:]...)
+	require.Zero(t, c.partCount)
+}

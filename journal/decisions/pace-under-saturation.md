@@ -75,7 +75,5 @@ The median node's slowdown is 2 to 3 even on a host that is 62% busy, and costs 
 
 - The first commit follows a return after 6.6 s, of which 3.3 pass until the median returned key has its halt proof, and 2.3 in two burned rounds.
 - `bare-quorum-slow-links.json` resumed after 20.3 to **30.2** s in ten seeds at `3569047f`, and after 24.2 to 29.0 s in four at `3c9b48e9` (virtual time). Each burned round, or round of an absent proposer, takes 1.9 s.
-- **`small-offenders.json` has become slower:** 0.73 blocks/s in virtual time with its own seed, against 0.92 at `3569047f`. After an offender's block, honest proposals now take over 0.4 s on its links of
-  20 Mbit/s, and votes up to 1 s, where they took 0.04. Those rounds fail, and the next heights skip their turns. We infer longer queues. With the consensus package of `3569047f`,
-  `ce779205` made 0.92 and `8afe65b7` 0.70, one run each. So the cause is among the three changes to batches and lanes between them.
+- `small-offenders.json` makes 0.88 blocks/s in virtual time, against 0.92 at `3569047f`. Its other figures above include [a regression](../bugs/skipped-transactions-fetched-again.md) that is now fixed.
 - No run had a commit in an outage, so [that bug](../bugs/commits-in-overloaded-outage.md) stays open.
