@@ -7,7 +7,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | Heights of a chain that needed the key took up to 48 s | Replica a still named its former peers, so its request was a rival of the majority's. When it won, the node saw a grant, and skipped each round only after 5 s | A replica requests and reports grants only with the peers that it hears |
-| The key missed every block of a live chain | Two replicas were continuous, so the node made no claim. But the only connected majority had the resumed replica, which signs no first window | The node claims while any replica is resumed |
+| The key missed every block of a live chain, also if the cut healed and a later one separated the two continuous replicas | Two replicas were continuous, so the node made no claim. But the only connected majority had the resumed replica, which signs no first window | The node claims while any replica is resumed |
 
 The simulator missed both, since it heals every cut before it checks that the chain and the keys recover.
 
