@@ -667,6 +667,7 @@ All entries, by component:
 | [The CometBFT tests under pauses](decisions/stock-tests-under-pauses.md) | current |
 | [1,000 validators on separate machines, with the mesh](decisions/thousand-machines.md) | current |
 | [Where the time goes](decisions/where-the-time-goes.md) | current |
+| [The mesh's figures in virtual time](decisions/virtual-time-figures.md) | superseded |
 | [The full network in virtual time](decisions/virtual-time.md) | current |
 | [Baseline](decisions/baseline.md) | figures of an earlier release |
 | [Design review of the whole tree](decisions/design-review.md) | review of an earlier release |

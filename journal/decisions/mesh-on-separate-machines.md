@@ -15,7 +15,7 @@ three for the signers and one for the load.
 ## Method
 
 Two runs at `88a2f733`, on the layout of `peak.json`, with its round trips but no jitter. The signers' four-core machines and the load's eight-core machine
-were uncapped and lost no packets. The machines were held for about 16 minutes, or 74 core-hours. [Performance](../../docs/performance.md#200-validators-on-separate-machines) has the figures of the second.
+were uncapped and lost no packets. The machines were held for about 16 minutes, or 74 core-hours.
 
 | Run | Seed | Load | Faults |
 |---|---|---|---|
@@ -56,6 +56,12 @@ overestimates that of a transaction, and it has no machine that loses half of it
 
 **3. Yes.** Through the partition and the power loss, no block took over 1.17 s, every key signed every block, nothing was refused, and the clients' record held.
 The relays had fallen to 0.60 and 0.82 blocks/s, and missed votes.
+
+| Run | Offered tx/s, and window | Blocks/s | Committed tx/s | Worst key, % | Decision p99, ms | Acceptance p99, s | Submission to commit p99, s | Refused; unanswered |
+|---|---|---|---|---|---|---|---|---|
+| Faults at 3,000 with 1% loss, `88a2f733` | No fault, 20 s | 1.00 | 3,025 | 100 | 434 | 0.86 | 2.5 | 0; 0 |
+| | The cut, 25 s | 1.00 | 2,995 | 100 | 457 | 0.85 | 2.3 | 0; 1 |
+| | The power loss, 50 s | 1.00 | 2,999 | 100 | 487 | 1.11 | 2.8 | 0; 435 |
 
 Each figure is from one run. 10,000 tx/s through faults was not tried.
 

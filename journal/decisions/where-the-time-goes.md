@@ -72,3 +72,69 @@ The first run's verdict was a failure all the same: our request for a profile re
 **Not changed: the wait for late precommits.** Of the 14 proposals that came over 1.25 s after the previous one in the first run, seven had waited for that one slow validator, which holds 0.1% of the power. In the overload another
 cost 3 s in four heights, which is most of that window's loss. [The rule](late-proposals.md) bounds this lag at three intervals, and the chain made it up both times. A proposer cannot tell such a machine from
 an operator's standby that is slow in a failover: one was 0.2 to 0.5 s late four times in a row in the same run. Every vote of the operator comes before the pace of a short window.
+
+## 260 machines after the changes, at `f1979c37`
+
+The same two runs with new seeds, on another set of machines. That build has [the deadline and the shared rate limit](one-rate-limit.md), [the catch-up in parts](catch-up-in-parts.md),
+[the cheaper runtime](cpu-per-block.md) and [round windows](round-windows.md). It lacks most of [the changes to the pace](pace-under-saturation.md), and the limit on a server's share of its uplink.
+
+| | Before | After |
+|---|---|---|
+| 10,000 tx/s: blocks/s | 1.00 | 1.00 |
+| Prevoted: half; 90%; last, ms | 142; 212; 429 | 140; 197; 384 |
+| Precommitted | 306; 334; 594 | 296; 336; 593 |
+| Decided | 437; 481; 709 | 435; 469; 803 |
+| Median node: computing; waiting for a core, ms a second | 242; 480 | 240; 510 |
+| Acceptance from 30 to 60 s: median; p99, in steps of 5 s, ms | 269 to 300; 697 to 1,069 | 103 to 136; 507 to 620 |
+| Its p99 from 65 s on | 699 to 1,668 | **1,307 to 2,034** |
+| Transfer p99 of the first 40 s | 2.8 s | **5.1 s**, around one height of three rounds |
+| The power loss and return: blocks/s; worst key | 0.96; 100% | **0.84**; 100% |
+| Stolen time in that return: median; 90th percentile, % | 11; 24 | 13; 39 |
+| 24,000 tx/s: committed; blocks/s | 12,194; 0.75 | 11,097; 0.70 |
+| Refused; unanswered in that whole run | 479,073; 5,542 | 846,469; 367 |
+| A halt: the median node's CPU; kB sent a second | 12%; 358 | 6%; 134 |
+| First; fourth commit after it, s | 3.3; 9.8 | **5.1; 12.0** |
+
+**The changes did not make these machines faster.** They answer nearly every submission, accept sooner at the median, and halve the cost of a halt. The later resumption is the price of round windows:
+the first three heights end in rounds 3, 3 and 4. One run on other machines cannot show whether the lower pace in the return is a regression. Its late proposals waited for several different machines, of which
+a tenth lost over 39% of their core. The cause of the higher p99 of acceptance is not confirmed either. It began with the partition, and is mostly one busy sender's.
+
+## 1,000 validators
+
+At most 500 machines were available, so question 3 stays open for one-core machines. This is [the earlier layout](thousand-machines.md#method) of 495 machines, but each node and its signer were pinned to one core
+within half a second of their start. A node could borrow only its neighbor's share of the link, and the tunnel either core. Two runs at `72d99aa0`, with every host's history, took 320 core-hours.
+
+| | `thousand-loaded.json`, 3,000 tx/s | The same layout at 10,000 tx/s, 80 s | Limit |
+|---|---|---|---|
+| Blocks/s; worst key | 1.00; 100% | 1.00; 100% | 1 |
+| Prevoted: half; 90%; last, ms | 99; 159; 267 | 134; 205; 420 | |
+| Precommitted | 292; 319; 462 | 345; 378; 628 | |
+| Decided | 469; 500; 620 | 540; 573; 730 | 270 for the last |
+| Acceptance: median of the whole run; p99, ms | 245; 527 | 243; 1,456 | 15; 155 |
+| Submission to commit: median; p99, s | 1.5; not separated from the halt | 1.5; 3.0 | 0.9; 1.4 |
+| Median node with its signer: computing; waiting for a core, ms a second | 150; 120 | 230; 250 | |
+| Median machine: busy; of which tunnel; stolen, % | 34; 9; 3 | 54; 17; 5 | |
+| Sending, of the link; disk busy, % | 9; 1.3 | 20; 2.0 | |
+
+Here each continent has a third of the outsiders, so the quorum of Europe and America is barely enough, and a decision in Asia needs about 270 ms. The machines' clocks differ by tens of milliseconds.
+
+**These machines mostly wait for distance.** Asia has 60 to 91% of the last tenth in each phase. No node was last in more than 9 of 79 heights.
+The second run's verdict was a failure only because our file had a window over its ramp from 6,000 tx/s, which was expected to commit 9,000.
+
+| After 350 validators return | Seconds |
+|---|---|
+| Round 2 has a proposal, which they must skip | 4.7 |
+| Round 3, the first that they may sign, fails: its proposal follows the first nil prevotes | 6.2 |
+| The first commit, in round 4 | 7.2 |
+| The second and third, in rounds 3 and 4 | 9.6; 13.3 |
+| The fourth | 15.3 |
+
+The median machine was 60% busy in those 20 s. The launch, at which all 1,000 keys need a halt proof and a grant, took 19 s to its first commit at the node that we read.
+
+## What stands in the way
+
+| Target | Measurement | Cause |
+|---|---|---|
+| 0.95 blocks/s through a site's return at 10,000 tx/s | 0.96 and 0.84 | The return adds 12 to 15 points to machines that are 64% busy. The slowest then precommit up to 2 s late, and proposers wait for them |
+| 90% of the peak rate in an overload | 11,100 to 12,200 tx/s, where 10,000 hold and the drain reaches 11,800 to 12,200 | The peak itself was not searched for. Full blocks would carry 19,182, but they come at 0.7 to 0.75 a second, for the same reason |
+| An answer to every submission | 367 of 2.4 million in the overload run, with those at nodes that lost power | Not traced. A machine that loses half of its core, or the load's own, can delay an answer beyond the 0.5 s between the node's deadline and the client's |
