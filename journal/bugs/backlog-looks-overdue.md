@@ -1,6 +1,6 @@
 # Origins resent a backlog just before it committed
 
-**Found by:** the developer of the lanes, with a halt of 15 s on links of 12.5 Mbit/s.
+**Found by:** a model that was changing the lanes, with a halt of 15 s on links of 12.5 Mbit/s.
 
 **Symptom:** For 30 s after the halt, the chain made 0.53 blocks a second and committed 300 of 500 transfers a second. Origins resent up to 1.5 MB a second, while the lanes carried 0.3 to 1.1.
 

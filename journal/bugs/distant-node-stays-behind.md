@@ -1,6 +1,6 @@
 # A distant node that had left the lanes never caught up
 
-**Found by:** a tester of the limits (limits-4), whose pause of 8 s at 1.6 MB/s had since come to pass. A pause of 20 s, or a load of 2.4 MB/s, showed it again.
+**Found by:** a model that tested the limits (limits-4). Its test, with a pause of 8 s at 1.6 MB/s, passed by the time of this fix. A pause of 20 s, or a load of 2.4 MB/s, showed the bug again.
 
 **Symptom:** The operator's nodes were 200 ms from all others, on 100 Mbit/s with 0.1% loss. After the pause they stayed behind on a healthy chain, and their key signed nothing.
 

@@ -1,6 +1,6 @@
 # A sentry served blocks at 6.9 MB/s on any link
 
-**Found by:** a tester of consensus, with `PrepareProposal` filling blocks behind one sentry (consensus-5).
+**Found by:** a model that tested consensus, with `PrepareProposal` filling blocks behind one sentry (consensus-5).
 
 **Symptom:** On uncapped loopback, a block of 16 MiB for four validators took 25 s and 5 to 10 rounds. So did 4 MiB for twelve.
 

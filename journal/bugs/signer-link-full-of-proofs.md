@@ -1,6 +1,6 @@
 # A thin link to the signer stayed full of proofs, and no key signed
 
-**Found by:** the developer of the consensus, with a new layout of 200 validators whose links, the signers' too, carry 20 Mbit/s with 1% loss.
+**Found by:** a model that was measuring the pace, with a new layout of 200 validators whose links, the signers' too, carry 20 Mbit/s with 1% loss.
 
 **Symptom:** On real processes the chain reached height 165 without one precommit of the operator's 60 keys. In virtual time with `--charge-start`, each key holder received 19.3 Mbit/s
 until the run ended at height 76. A key holder that signs needs 2.8.

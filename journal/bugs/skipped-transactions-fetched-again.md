@@ -1,6 +1,6 @@
 # After a reordered block, every node fetched the next ones
 
-**Found by:** the developer of the consensus, by bisecting a loss of pace in `small-offenders.json` to `ae19923b`. No release had it.
+**Found by:** a model, by bisecting a loss of pace in `small-offenders.json` to `ae19923b`. No release had it.
 
 **Symptom:** 0.68 to 0.73 blocks/s in virtual time, against 0.92. Honest blocks after those of a reordering proposer took up to 5 s. We first suspected the timeouts, and then the lanes' rate.
 

@@ -1,6 +1,6 @@
 # Each height began with the timeouts of a fast chain
 
-**Found by:** a tester of consensus, with blocks of 16 MiB behind a sentry (consensus-5), and again on a saturated host after a halt.
+**Found by:** a model that tested consensus, with blocks of 16 MiB behind a sentry (consensus-5), and again on a saturated host after a halt.
 
 **Symptom:** Every height failed up to ten rounds before one committed, although all proposers were at work.
 

@@ -235,7 +235,7 @@ for 2,930 signatures (median of 120 alternations in one process), or about 0.5 m
 
 ### Result
 
-`jisoo.json` on a quiet machine with 32 cores, alternated, in this order. The new build also has the other changes of the same hours. The worst key signed every block.
+`jisoo.json` on a quiet machine with 32 cores, alternated, in this order. The new build also has concurrent changes to other components. The worst key signed every block.
 
 | Run | Build | CPU, ms | Blocks/s | Host, % | Transfer p99, s | Refused; unanswered | Largest node, MiB |
 |---|---|---|---|---|---|---|---|

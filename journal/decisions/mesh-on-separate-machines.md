@@ -59,7 +59,7 @@ The relays had fallen to 0.60 and 0.82 blocks/s, and missed votes.
 
 | Run | Offered tx/s, and window | Blocks/s | Committed tx/s | Worst key, % | Decision p99, ms | Acceptance p99, s | Submission to commit p99, s | Refused; unanswered |
 |---|---|---|---|---|---|---|---|---|
-| Faults at 3,000 with 1% loss, `88a2f733` | No fault, 20 s | 1.00 | 3,025 | 100 | 434 | 0.86 | 2.5 | 0; 0 |
+| Faults at 3,000 with 1% loss | No fault, 20 s | 1.00 | 3,025 | 100 | 434 | 0.86 | 2.5 | 0; 0 |
 | | The cut, 25 s | 1.00 | 2,995 | 100 | 457 | 0.85 | 2.3 | 0; 1 |
 | | The power loss, 50 s | 1.00 | 2,999 | 100 | 487 | 1.11 | 2.8 | 0; 435 |
 

@@ -7,7 +7,7 @@ These predate backups of transactions, the deadline of submissions and round win
 **In virtual time,** `scenario virtual scenarios/pace/thousand-internet.json --machine small` has 1,060 nodes and 3,000 tx/s. 350 validators lose power at 25 s, and return at 35.
 Both whole runs passed, and the worst key signed every block. [The roofline](thousand-on-mesh.md#roofline) is 25% of a core.
 
-| | `f4274ff8` | `19ed8f80` | Target |
+| | Earlier build | Later build | Target |
 |---|---|---|---|
 | Blocks/s from 5 to 25 s | 1.00 | 1.15, after three blocks in the first 5 s | 0.98 |
 | Submission to commit p99, s; refused; unanswered | 2.1; 0; 0 | 2.1; 0; 0 | 2.5 |
@@ -22,12 +22,12 @@ After the return, restarted nodes are the busiest: they fetch and verify the bac
 
 | Variant, one run each | Result | Median; busiest core, % | Target |
 |---|---|---|---|
-| 27% dark, 32 s with the onset, on `19ed8f80` | 1.06 blocks/s, which makes up for a slow start. The worst key signed every block. The p99 is 4.0 s, with 1 refused and 176 unanswered | 43; 64 | 0.9 blocks/s |
-| A return to exactly 667, at about `affe730a` | Commits after 4.6, 8.4, 10.1 and 11.2 s | 53; 70 | 10 s, then gaps of 5 |
+| 27% dark, 32 s with the onset, on the later build | 1.06 blocks/s, which makes up for a slow start. The worst key signed every block. The p99 is 4.0 s, with 1 refused and 176 unanswered | 43; 64 | 0.9 blocks/s |
+| A return to exactly 667, on another build | Commits after 4.6, 8.4, 10.1 and 11.2 s | 53; 70 | 10 s, then gaps of 5 |
 
 ## 200 validators
 
-These figures of [the data path](../../docs/design/mesh-and-lanes.md) are from 260 whole nodes in virtual time, one run of each scenario at `cd36e75b`:
+These figures of [the data path](../../docs/design/mesh-and-lanes.md) are from 260 whole nodes in virtual time, one run of each scenario:
 `scenario virtual scenarios/pace/peak.json --machine small`. The worst key signed every block.
 
 | Scenario and window | Offered; committed tx/s | Blocks/s | Submission to commit p99, s | Median; busiest core, % | Refused; unanswered |
@@ -42,7 +42,7 @@ The targets of `peak.json` are 0.98 blocks/s, and a p99 of 2.5 s, or 4 s through
 
 | Resumption after a halt, in virtual time | First commit, s | Target |
 |---|---|---|
-| `seventy-return-internet.json`, one run at `e6a56b52`: 70 validators return with their disks; with restored nodes | 2.3; 4.7 | 5 |
+| `seventy-return-internet.json`, one run: 70 validators return with their disks; with restored nodes | 2.3; 4.7 | 5 |
 | The same run: with restored nodes and signers; the restored operator | **6.7; 6.7** | 5 |
 | `bare-quorum-slow-links.json`, eight seeds | **18.3 to 27.6** | 15 |
 
