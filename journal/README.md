@@ -83,6 +83,8 @@ All entries, by component:
 |---|---|
 | [An expired trust root rejected a bare quorum](bugs/011-bare-quorum-and-expired-root.md) | **partly open** |
 | [A key misses blocks while two replicas run](bugs/024-silent-replica.md) | **open** |
+| [A key missed one block of the main job](bugs/missed-vote-in-main-job.md) | **open** |
+| [A distant key misses blocks that commit in round 3 or later](bugs/distant-key-misses-late-rounds.md) | **open** |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
 | [A home from before its chain let a key sign a reused chain ID](bugs/home-that-names-no-chain.md) | **partly open** |
 | [Eight ways in which a clone stayed unfenced beside its original](bugs/clone-outlasts-veto.md) | **partly open** |
@@ -667,6 +669,7 @@ All entries, by component:
 | [The CometBFT tests under pauses](decisions/stock-tests-under-pauses.md) | current |
 | [1,000 validators on separate machines, with the mesh](decisions/thousand-machines.md) | current |
 | [Where the time goes](decisions/where-the-time-goes.md) | current |
+| [The mesh's figures on one host](decisions/one-host-figures.md) | superseded |
 | [The mesh's figures in virtual time](decisions/virtual-time-figures.md) | superseded |
 | [The full network in virtual time](decisions/virtual-time.md) | current |
 | [Baseline](decisions/baseline.md) | figures of an earlier release |
@@ -680,6 +683,7 @@ All entries, by component:
 | Bug | Status |
 |---|---|
 | [Three violations in the record of clients without a confirmed cause (open)](bugs/unrepeated-record-violations.md) | **open** |
+| [The upgrade test's set-up fails when 0.1.0 falls behind](bugs/upgrade-test-on-starved-host.md) | **open** |
 | [A halt test failed for lack of status samples](bugs/halt-without-status-samples.md) | fixed |
 | [partition-settled could have a block in flight](bugs/settled-partition-has-block-in-flight.md) | fixed |
 | [A snapshot test stalled its own chain](bugs/snapshot-test-rejects-polka.md) | fixed |

@@ -42,7 +42,7 @@ Not run here: `jisoo-internet`, `seventy-return-internet`, `rate-steps`, `thousa
 ### The large scenarios on real processes
 
 They ran afterwards, once each, on the same product code and an otherwise idle 32-core machine, with their data in memory. The two smallest ran together.
-[Performance](../../docs/performance.md#200-validators-on-one-machine) has the figures of the first two rows.
+[Another entry](one-host-figures.md) has the figures of the first two rows.
 
 | Scenario | Result |
 |---|---|

@@ -99,6 +99,22 @@ The same two runs with new seeds, on another set of machines. That build has [th
 the first three heights end in rounds 3, 3 and 4. One run on other machines cannot show whether the lower pace in the return is a regression. Its late proposals waited for several different machines, of which
 a tenth lost over 39% of their core. The cause of the higher p99 of acceptance is not confirmed either. It began with the partition, and is mostly one busy sender's.
 
+## One host after the changes, at `5786a171`
+
+`jisoo.json`, alternated with `3569047f` on a quiet 32-core machine. These are the two runs of each from which the hypervisor withheld nothing. [Performance](../../docs/performance.md#200-validators-on-one-machine) has all six.
+The run queue and the disk were not sampled again.
+
+| | Before | After | Limit |
+|---|---|---|---|
+| Prevoted: half; 90%; last, ms | 114; 139; 164 and 124; 147; 166 | 131; 155; 168 and 126; 145; 160 | |
+| Precommitted | 231; 252; 277 and 246; 270; 296 | 248; 266; 281 and 236; 257; 273 | |
+| Decided | 466; 530; 630 and 492; 562; 668 | 477; 542; 645 and 457; 526; 618 | 90 |
+| Acceptance: median; p99, ms | 313; 1,065 and 327; 1,142 | 110; 631 and 115; 839 | 15; 90 |
+| Submission to commit: median; p99, s | 1.60; 3.29 and 1.65; 3.31 | 1.54; 2.77 and 1.53; 3.36 | 0.6; 1.15 |
+| CPU per node and block, ms; host busy, % | 92; 78 and 96; 81 | 85; 73 and 87; 74 | 45 |
+
+CPU time is now within twice its floor. A decision is as slow as before. One of these runs [missed a vote](../bugs/missed-vote-in-main-job.md).
+
 ## 1,000 validators
 
 At most 500 machines were available, so question 3 stays open for one-core machines. This is [the earlier layout](thousand-machines.md#method) of 495 machines, but each node and its signer were pinned to one core
@@ -135,6 +151,8 @@ The median machine was 60% busy in those 20 s. The launch, at which all 1,000 ke
 
 | Target | Measurement | Cause |
 |---|---|---|
+| A p99 of 2.5 s in `jisoo.json` | 2.8 and 3.4 s | A decision takes five times its limit on the shared host, and the nodes' slowdown lengthens each period. [Capping it](pace-under-saturation.md#the-slowest-transfers-of-the-main-job) gave 2.3 s in a short copy, for 8 ms of CPU time |
+| A p99 of 3 s in `jisoo-internet.json` | None: our one run filled the disk after 250 s | |
 | 0.95 blocks/s through a site's return at 10,000 tx/s | 0.96 and 0.84 | The return adds 12 to 15 points to machines that are 64% busy. The slowest then precommit up to 2 s late, and proposers wait for them |
 | 90% of the peak rate in an overload | 11,100 to 12,200 tx/s, where 10,000 hold and the drain reaches 11,800 to 12,200 | The peak itself was not searched for. Full blocks would carry 19,182, but they come at 0.7 to 0.75 a second, for the same reason |
 | An answer to every submission | 367 of 2.4 million in the overload run, with those at nodes that lost power | Not traced. A machine that loses half of its core, or the load's own, can delay an answer beyond the 0.5 s between the node's deadline and the client's |
