@@ -83,7 +83,8 @@ All entries, by component:
 |---|---|
 | [An expired trust root rejected a bare quorum](bugs/011-bare-quorum-and-expired-root.md) | **partly open** |
 | [A key misses blocks while two replicas run](bugs/024-silent-replica.md) | **open** |
-| [A key missed one block of the main job](bugs/missed-vote-in-main-job.md) | **open** |
+| [Keys miss blocks of the main job](bugs/missed-vote-in-main-job.md) | **open** |
+| [A bare quorum on slow links resumes after over 30 s](bugs/windows-delay-slow-resumption.md) | **open** |
 | [A distant key misses blocks that commit in round 3 or later](bugs/distant-key-misses-late-rounds.md) | **open** |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
 | [A home from before its chain let a key sign a reused chain ID](bugs/home-that-names-no-chain.md) | **partly open** |

@@ -152,7 +152,7 @@ The median machine was 60% busy in those 20 s. The launch, at which all 1,000 ke
 | Target | Measurement | Cause |
 |---|---|---|
 | A p99 of 2.5 s in `jisoo.json` | 2.8 and 3.4 s | A decision takes five times its limit on the shared host, and the nodes' slowdown lengthens each period. [Capping it](pace-under-saturation.md#the-slowest-transfers-of-the-main-job) gave 2.3 s in a short copy, for 8 ms of CPU time |
-| A p99 of 3 s in `jisoo-internet.json` | None: our one run filled the disk after 250 s | |
+| A p99 of 3 s in `jisoo-internet.json` | 4.6 s, in one run | The host was 82% busy. It was not profiled |
 | 0.95 blocks/s through a site's return at 10,000 tx/s | 0.96 and 0.84 | The return adds 12 to 15 points to machines that are 64% busy. The slowest then precommit up to 2 s late, and proposers wait for them |
 | 90% of the peak rate in an overload | 11,100 to 12,200 tx/s, where 10,000 hold and the drain reaches 11,800 to 12,200 | The peak itself was not searched for. Full blocks would carry 19,182, but they come at 0.7 to 0.75 a second, for the same reason |
 | An answer to every submission | 367 of 2.4 million in the overload run, with those at nodes that lost power | Not traced. A machine that loses half of its core, or the load's own, can delay an answer beyond the 0.5 s between the node's deadline and the client's |

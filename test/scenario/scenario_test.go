@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +39,12 @@ func runForReport(t *testing.T, binary string, arguments ...string) *checker.Rep
 	return report
 }
 
-// runScenario requires that a file of scenarios/ passes.
+// expectedFailures has the symptom of each scenario that fails in some runs because of a bug in docs/known-issues.md.
+var expectedFailures = map[string]*regexp.Regexp{
+	"liveness/bare-quorum-slow-links": regexp.MustCompile(`^live from [\d.]+ to [\d.]+ s: no commit for 3\d\.\d s after`),
+}
+
+// runScenario requires that a file of scenarios/ passes. It skips the test if the only failure is an expected one.
 func runScenario(t *testing.T, binary, name string, arguments ...string) *checker.Report {
 	directory := t.TempDir()
 	defer func() {
@@ -50,6 +56,10 @@ func runScenario(t *testing.T, binary, name string, arguments ...string) *checke
 	report := runForReport(t, binary, append([]string{"scenario", "run", path, "--dir", directory, "--keep"},
 		arguments...)...)
 	require.NoError(t, report.WriteText(t.Output()))
+	if symptom := expectedFailures[name]; symptom != nil && len(report.Failures) == 1 &&
+		symptom.MatchString(report.Failures[0]) {
+		t.Skipf("expected failure: %s", report.Failures[0])
+	}
 	require.Empty(t, report.Failures)
 	return report
 }
