@@ -54,6 +54,15 @@ func (p Params) GetMaxTransactionCount() int {
 	return int(p.MaxBlockBytes / blockBytesPerTransaction)
 }
 
+// GetMaxPayloadBytes bounds the total size of a block's transactions. It is below MaxBlockBytes if the application has
+// set a limit that would leave no room for a large commit or for claims.
+func (p Params) GetMaxPayloadBytes() int64 {
+	if p.updated == nil || p.updated.Block.MaxBytes == -1 {
+		return p.MaxBlockBytes
+	}
+	return min(p.MaxBlockBytes, p.updated.Block.MaxBytes)
+}
+
 // Validate checks the range of each parameter.
 func (p Params) Validate() error {
 	switch {

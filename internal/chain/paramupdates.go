@@ -8,6 +8,9 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
+// minCometBlockBytes is about the size of a header and a commit, below which CometBFT cannot build a block either.
+const minCometBlockBytes = 1 << 10
+
 // ApplyUpdate returns the parameters after an application's update at height, which may be nil. It fails for one that
 // this engine cannot honor under rules. A block size above MaxBlockBytesLimit is honored by building smaller blocks.
 func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams, rules RulesVersion, height int64) (Params, error) {
@@ -23,13 +26,26 @@ func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams, rules RulesVersion
 	if err == nil {
 		err = current.ValidateUpdate(update, height)
 	}
-	if err == nil && updated.ABCI.VoteExtensionsEnableHeight != 0 && rules < RulesV5 {
-		err = fmt.Errorf("vote extensions need rules version %d, but version %d is in force", RulesV5, rules)
+	if feature := findRulesV5Feature(updated); err == nil && feature != "" && rules < RulesV5 {
+		err = fmt.Errorf("%s need rules version %d, but version %d is in force", feature, RulesV5, rules)
 	}
 	if err != nil {
 		return p, fmt.Errorf("the application's update of the consensus parameters cannot be applied: %w", err)
 	}
 	return next, nil
+}
+
+// findRulesV5Feature returns a plural description of what earlier rules cannot honor in updated, or an empty string.
+func findRulesV5Feature(updated cmttypes.ConsensusParams) string {
+	switch {
+	case updated.ABCI.VoteExtensionsEnableHeight != 0:
+		return "vote extensions"
+	case updated.Block.MaxBytes != -1 && updated.Block.MaxBytes < MinBlockBytesLimit:
+		return fmt.Sprintf("block.max_bytes is %d, and values below %d", updated.Block.MaxBytes, MinBlockBytesLimit)
+	case !slices.Contains(updated.Validator.PubKeyTypes, cmttypes.ABCIPubKeyTypeEd25519):
+		return fmt.Sprintf("validator.pub_key_types is %q, and lists without ed25519", updated.Validator.PubKeyTypes)
+	}
+	return ""
 }
 
 func (p Params) replaceCometParams(updated cmttypes.ConsensusParams) (Params, error) {
@@ -40,18 +56,14 @@ func (p Params) replaceCometParams(updated cmttypes.ConsensusParams) (Params, er
 	p.MaxEvidenceAgeBlocks = updated.Evidence.MaxAgeNumBlocks
 	p.MaxBlockBytes = MaxBlockBytesLimit
 	if updated.Block.MaxBytes != -1 {
-		p.MaxBlockBytes = min(updated.Block.MaxBytes, MaxBlockBytesLimit)
+		p.MaxBlockBytes = min(max(updated.Block.MaxBytes, MinBlockBytesLimit), MaxBlockBytesLimit)
 	}
 	return p, nil
 }
 
 func checkUpdatedParams(updated cmttypes.ConsensusParams) error {
-	switch {
-	case updated.Block.MaxBytes != -1 && updated.Block.MaxBytes < MinBlockBytesLimit:
-		return fmt.Errorf("block.max_bytes is %d, expected -1 or at least %d", updated.Block.MaxBytes,
-			MinBlockBytesLimit)
-	case !slices.Contains(updated.Validator.PubKeyTypes, cmttypes.ABCIPubKeyTypeEd25519):
-		return fmt.Errorf("validator.pub_key_types is %q, but only ed25519 is supported", updated.Validator.PubKeyTypes)
+	if maxBytes := updated.Block.MaxBytes; maxBytes != -1 && maxBytes < minCometBlockBytes {
+		return fmt.Errorf("block.max_bytes is %d, expected -1 or at least %d", maxBytes, minCometBlockBytes)
 	}
 	return updated.ValidateBasic()
 }

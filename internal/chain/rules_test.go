@@ -21,6 +21,20 @@ func TestVoteExtensionsNeedFifthRules(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestSmallBlocksAndOtherKeyTypesNeedFifthRules(t *testing.T) {
+	params := chaintest.NewChain(1).State.Params
+	evidence := &cmtproto.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: 1}
+	for _, update := range []*cmtproto.ConsensusParams{
+		{Block: &cmtproto.BlockParams{MaxBytes: chain.MinBlockBytesLimit - 1}, Evidence: evidence},
+		{Validator: &cmtproto.ValidatorParams{PubKeyTypes: []string{"secp256k1"}}},
+	} {
+		_, err := params.ApplyUpdate(update, chain.RulesV4, 1)
+		require.ErrorContains(t, err, "need rules version 5")
+		_, err = params.ApplyUpdate(update, chain.RulesV5, 1)
+		require.NoError(t, err)
+	}
+}
+
 func TestSetTooLargeForAHaltProofIsRefused(t *testing.T) {
 	full := chaintest.NewChain(slices.Repeat([]int64{1}, 2500)...)
 	extraKey, _ := chaintest.NewKey("extra")

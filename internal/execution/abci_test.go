@@ -3,6 +3,7 @@ package execution_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -44,11 +45,37 @@ func TestApplyParameterUpdateAndKeepItAcrossRestart(t *testing.T) {
 	}
 }
 
+func TestSmallBlockLimitBoundsTransactions(t *testing.T) {
+	const maxBytes = 3000
+	network := executiontest.NewNetwork(t, 0, 10)
+	options := newUpdatingOptions(cmtproto.ConsensusParams{
+		Block:     &cmtproto.BlockParams{MaxBytes: maxBytes, MaxGas: -1},
+		Evidence:  &cmtproto.EvidenceParams{MaxAgeNumBlocks: 10, MaxAgeDuration: time.Hour, MaxBytes: maxBytes},
+		Validator: &cmtproto.ValidatorParams{PubKeyTypes: []string{"secp256k1"}},
+	})
+	node := network.StartNode(t, options)
+	node.CommitBlock(t)
+	require.NoError(t, node.Close())
+	node = network.StartNode(t, options)
+	require.EqualValues(t, maxBytes, node.State().Params.ToComet().Block.MaxBytes)
+	first, second := make([]byte, maxBytes-1), []byte{1, 2}
+	block := node.ProposeBlock(t, first, second)
+	require.Equal(t, [][]byte{first}, block.Transactions)
+
+	oversized := *block
+	oversized.Transactions = [][]byte{first, second}
+	_, dataHash := chain.HashTransactions(oversized.Transactions)
+	oversized.Header.DataHash = dataHash[:]
+	decision := node.DecideBlock(t, &oversized)
+	err := node.ValidateBlock(t.Context(), &oversized, decision.ID, len(decision.Encoded), nil)
+	require.ErrorContains(t, err, "block.max_bytes allows the first 1")
+	require.Len(t, node.CommitBlock(t, first, second[:1]).Block.Transactions, 2)
+}
+
 func TestStopOnUnsupportedParameterUpdate(t *testing.T) {
 	for expectedError, update := range map[string]cmtproto.ConsensusParams{
 		"a past or current height":        {Abci: &cmtproto.ABCIParams{VoteExtensionsEnableHeight: 1}},
 		"block.max_bytes is 1000":         {Block: &cmtproto.BlockParams{MaxBytes: 1000}},
-		"only ed25519":                    {Validator: &cmtproto.ValidatorParams{PubKeyTypes: []string{"secp256k1"}}},
 		"MaxAgeNumBlocks must be greater": {Evidence: &cmtproto.EvidenceParams{}},
 	} {
 		node := executiontest.NewNetwork(t, 0, 10).StartNode(t, newUpdatingOptions(update))

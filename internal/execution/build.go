@@ -73,8 +73,9 @@ func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain
 	// The limit holds whether or not the application counts each transaction's framing.
 	maxCount := state.Params.GetMaxTransactionCount()
 	maxBytes := max(0, freeBytes-shortOverhead*maxCount-freeBytes/longTransactionBytes)
+	maxBytes = min(maxBytes, int(state.Params.GetMaxPayloadBytes()))
 	offered := request.Transactions[:min(len(request.Transactions), maxCount-maxCount/addedCountDivisor)]
-	offered = takeFitting(offered, new(maxBytes), func(transaction []byte) int { return len(transaction) })
+	offered = takeFitting(offered, new(maxBytes), getPayloadSize)
 	response, err := e.config.Application.PrepareProposal(ctx, &abci.RequestPrepareProposal{
 		MaxTxBytes: int64(maxBytes), Txs: slices.Clone(offered), Height: request.Height, Time: blockTime,
 		LocalLastCommit:    newExtendedCommitInfo(state, block.LastCommit, request.Extensions),
@@ -84,7 +85,8 @@ func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain
 	if err != nil {
 		return nil, fmt.Errorf("PrepareProposal at height %d: %w", request.Height, err)
 	}
-	block.Transactions = takeFitting(response.Txs[:min(len(response.Txs), maxCount)], &freeBytes, getTransactionSize)
+	block.Transactions = limitPayload(state, response.Txs[:min(len(response.Txs), maxCount)])
+	block.Transactions = takeFitting(block.Transactions, &freeBytes, getTransactionSize)
 	if len(block.Transactions) < len(response.Txs) {
 		e.config.Logger.Warn("PrepareProposal exceeded a limit, so its last transactions are left out",
 			"height", request.Height, "max_tx_bytes", maxBytes, "max_count", maxCount, "returned", len(response.Txs),
@@ -114,6 +116,8 @@ func (r *BuildRequest) hashTransactions(transactions [][]byte) []chain.Hash {
 
 func getTransactionSize(transaction []byte) int { return 1 + protowire.SizeBytes(len(transaction)) }
 
+func getPayloadSize(transaction []byte) int { return len(transaction) }
+
 func getClaimSize(claim *chain.Claim) int { return claim.ToProto().SizeVT() + itemOverhead }
 
 func getEvidenceSize(evidence *chain.Evidence) int { return len(evidence.Bytes()) + itemOverhead }
@@ -121,6 +125,11 @@ func getEvidenceSize(evidence *chain.Evidence) int { return len(evidence.Bytes()
 // limitEvidence returns the longest prefix of list within the parameter evidence.max_bytes.
 func limitEvidence(state *chain.State, list []*chain.Evidence) []*chain.Evidence {
 	return takeFitting(list, new(int(state.Params.ToComet().Evidence.MaxBytes)), getEvidenceSize)
+}
+
+// limitPayload returns the longest prefix of transactions within the parameter block.max_bytes.
+func limitPayload(state *chain.State, transactions [][]byte) [][]byte {
+	return takeFitting(transactions, new(int(state.Params.GetMaxPayloadBytes())), getPayloadSize)
 }
 
 // takeFitting returns the longest prefix of items that fits in freeBytes, and subtracts its size.

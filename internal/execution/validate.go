@@ -92,6 +92,10 @@ func validateContent(state *chain.State, block *chain.Block, id chain.BlockID, v
 		return fmt.Errorf("block has %d claims and %d items of evidence, limits are %d and %d",
 			len(block.Claims), len(block.Evidence), MaxBlockClaims, MaxBlockEvidence)
 	}
+	if count := len(limitPayload(state, block.Transactions)); count < len(block.Transactions) {
+		return fmt.Errorf("block has %d transactions, but block.max_bytes allows the first %d",
+			len(block.Transactions), count)
+	}
 	if parts.HasManifest(id) && state.Rules < chain.RulesV4 {
 		return fmt.Errorf("part count %d needs rules version 4, but version %d is in force", id.PartCount, state.Rules)
 	}

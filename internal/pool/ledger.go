@@ -256,7 +256,7 @@ func (l *ledger) precheckSubmission(transaction []byte, hash chain.Hash) error {
 
 // startBlock precedes the removal of the block's transactions.
 func (l *ledger) startBlock(state *chain.State, isCurrent bool) {
-	l.height, l.maxBlockBytes = state.Height, int(state.Params.MaxBlockBytes)
+	l.height, l.maxBlockBytes = state.Height, int(state.Params.GetMaxPayloadBytes())
 	if isCurrent {
 		l.clock++
 	}
