@@ -106,3 +106,11 @@ func (m *Machine) markBlockStored(event BlockStored) {
 		m.height.blocks.get(event.Block).isStored = true
 	}
 }
+
+// markBlockDiscarded keeps a polka that arrives later from making this node propose a block that nobody may hold.
+func (m *Machine) markBlockDiscarded(event BlockDiscarded) {
+	if event.Height == m.height.number {
+		block := m.height.blocks.get(event.Block)
+		block.isComplete, block.isValid, block.isTimely, block.isRequested = false, false, false, false
+	}
+}

@@ -67,8 +67,14 @@ type BlockProgress struct {
 	Round  int32
 }
 
-// BlockStored reports that a valid block is durable.
+// BlockStored reports that a valid block is durable. The caller may wait with it for an UpdatePolka of that block.
 type BlockStored struct {
+	Height int64
+	Block  chain.BlockID
+}
+
+// BlockDiscarded reports that the node no longer holds a valid block that it had not stored.
+type BlockDiscarded struct {
 	Height int64
 	Block  chain.BlockID
 }
@@ -110,6 +116,7 @@ func (BlockValidated) isEvent()   {}
 func (BlockUnavailable) isEvent() {}
 func (BlockProgress) isEvent()    {}
 func (BlockStored) isEvent()      {}
+func (BlockDiscarded) isEvent()   {}
 func (Timer) isEvent()            {}
 func (SetKeys) isEvent()          {}
 func (SignResults) isEvent()      {}

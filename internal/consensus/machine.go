@@ -164,6 +164,8 @@ func (m *Machine) recordEvent(event Event) {
 		}
 	case BlockStored:
 		m.markBlockStored(event)
+	case BlockDiscarded:
+		m.markBlockDiscarded(event)
 	case Timer:
 		m.timerSet = instant{}
 	case SetKeys:

@@ -148,6 +148,19 @@ func TestProposerReplacesValidBlockThatNobodyHas(t *testing.T) {
 	require.EqualValues(t, 1, takeEffect[BuildBlock](node).Round)
 }
 
+func TestProposerDoesNotRepeatDiscardedBlock(t *testing.T) {
+	node := newTestNode(t, 1)
+	node.receiveProposal(0, blockX, noRound)
+	node.handle(BlockValidated{Height: 1, Block: blockX, Valid: true, Timely: true})
+	node.signRequest(0, chain.StepPrevote, blockX)
+	node.handle(BlockDiscarded{Height: 1, Block: blockX})
+	node.receiveVotes(0, chain.StepPrevote, blockX, 0, 2)
+	require.Equal(t, blockX, takeEffect[FetchBlock](node).Block)
+	node.receiveVotes(0, chain.StepPrecommit, nilBlock, 0, 2, 3)
+	node.advanceClock(timeouts.FailedRound + timeouts.Propose/2)
+	require.EqualValues(t, 1, takeEffect[BuildBlock](node).Round)
+}
+
 func TestNilPrecommitWaitsWhileBlockCanWin(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	node.advanceClock(timeouts.Propose)

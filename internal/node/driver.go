@@ -20,6 +20,8 @@ type heightState struct {
 	protocol.View
 
 	blocks map[chain.BlockID]*candidate
+	// storedCount is the number of blocks that have gone to the store.
+	storedCount int
 	// decision is set once the commit is seen and confirmed; applying, once its block has gone to the executor.
 	decision *chain.VoteGroup
 	applying bool
@@ -136,6 +138,7 @@ func (n *node) runEffect(effect core.Effect) {
 	case consensus.UpdatePolka:
 		n.height.Polka = effect.Polka
 		n.publishView()
+		n.storeDeferredCandidate(effect.Polka.Block)
 	case consensus.ScheduleTimer:
 		n.timer.Reset(effect.At - platform.ReadBootClock())
 	case consensus.Sign:

@@ -21,7 +21,7 @@ const (
 
 // reapTransactions returns the transactions of a new block, and their hashes.
 func (n *node) reapTransactions(params chain.Params, request consensus.BuildBlock) ([][]byte, []chain.Hash) {
-	maxBytes := params.MaxBlockBytes
+	maxBytes := params.GetMaxPayloadBytes()
 	if n.config.ProxyApp == "" { // The pool selects by fee, which the executor would ignore in cutting an excess.
 		maxBytes -= maxBytes / overheadDivisor
 	}
@@ -76,8 +76,9 @@ func (n *node) buildBlock(request consensus.BuildBlock) {
 			}
 			n.enqueueEvent(event)
 			n.announceSlowBuild(event)
+			n.storeCandidate(built)
 		})
-		return n.storeCandidate(height, built)
+		return nil
 	})
 }
 
