@@ -570,6 +570,9 @@ All entries, by component:
 | [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |
 | [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | **partly open** |
 | [A proxy's restart passed for the application's](bugs/proxy-restart-in-block.md) | **partly open** |
+| [A second execution committed after an error of FinalizeBlock](bugs/second-execution-after-error.md) | fixed |
+| [A repeated block passed if the application's hash lags](bugs/repetition-with-lagging-hash.md) | fixed |
+| [The test of a repeated block ended a strict application at every start](bugs/probe-ends-strict-application.md) | fixed |
 | [An archive with an empty store dropped its history](bugs/109-archive-loses-history.md) | fixed |
 | [A kill at the end of a snapshot restore deleted all blocks](bugs/110-interrupted-restore-drops-blocks.md) | fixed |
 | [False snapshot offers blocked catch-up](bugs/111-false-snapshots-block-catchup.md) | fixed |

@@ -68,7 +68,7 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 	}
 	// The quorum that signed the header has verified the signatures inside the block.
 	if err := inspection.checkHeader(state, decision.ID); err != nil {
-		if hasDiverged(state, block, decision.ID) {
+		if block.Hash() == decision.ID.Hash && contradictsResults(&block.Header, state) {
 			e.failure = fmt.Errorf("this node's state at height %d differs from the network's: %w", state.Height, err)
 			return e.failure
 		}
@@ -85,12 +85,11 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 	return nil
 }
 
-// hasDiverged reports whether the committed header itself contradicts the results of the last block.
-func hasDiverged(state *chain.State, block *chain.Block, id chain.BlockID) bool {
-	header, nextValidatorsHash := &block.Header, state.NextValidators.Hash()
-	return block.Hash() == id.Hash && (!bytes.Equal(header.AppHash, state.AppHash) ||
-		!bytes.Equal(header.LastResultsHash, state.LastResultsHash[:]) ||
-		!bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:]))
+// contradictsResults reports whether header, that of the block after state, has other results than state's last block.
+func contradictsResults(header *cmttypes.Header, state *chain.State) bool {
+	nextValidatorsHash := state.NextValidators.Hash()
+	return !bytes.Equal(header.AppHash, state.AppHash) || !bytes.Equal(header.LastResultsHash, state.LastResultsHash[:]) ||
+		!bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:])
 }
 
 // commitBlock makes the block durable before the application's state is, so that the application is
@@ -99,11 +98,7 @@ func (e *Executor) commitBlock(ctx context.Context, state *chain.State, decision
 	if err := e.collectExtensions(ctx, state, decision); err != nil {
 		return err
 	}
-	response, err := e.finalizeNewBlock(ctx, state, decision)
-	if err != nil {
-		return err
-	}
-	next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
+	response, next, err := e.finalizeNewBlock(ctx, state, decision)
 	if err != nil {
 		return err
 	}
@@ -140,6 +135,18 @@ func (e *Executor) setApplicationRules(rules chain.RulesVersion) {
 	if application, supported := e.config.Application.(fastpath.RulesFollower); supported {
 		application.SetRulesVersion(rules)
 	}
+}
+
+// executeDecision returns the application's uncommitted results, and the state after them.
+func (e *Executor) executeDecision(
+	ctx context.Context, state *chain.State, decision Decision,
+) (*abci.ResponseFinalizeBlock, *chain.State, error) {
+	response, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
+	if err != nil {
+		return nil, nil, err
+	}
+	next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
+	return response, next, err
 }
 
 func (e *Executor) finalizeBlock(

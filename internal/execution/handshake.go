@@ -257,7 +257,7 @@ func (e *Executor) replayBlock(ctx context.Context, state *chain.State, ownEvent
 	}
 	response, err := e.finalizeBlock(ctx, state, block, id, GetResultCodes(results))
 	if err == nil {
-		err = checkExecution(response, results.AppHash, GetResultCodes(results))
+		err = checkReplay(response, results)
 	}
 	if err != nil {
 		return nil, err

@@ -24,23 +24,24 @@ var ErrRepetitionRejected = errors.New("the application may have executed the bl
 	"nothing was committed; restart the application")
 
 // checkRepetition judges response, an execution of an unfinished block whose results nobody proves. An application that
-// keeps uncommitted state either fails the transactions that it has already executed, or changes its hash again.
+// keeps uncommitted state either fails the transactions that it has already executed, or changes its results again.
 func (e *Executor) checkRepetition(
 	ctx context.Context, state *chain.State, decision Decision, response *abci.ResponseFinalizeBlock,
-	started store.StartedBlock,
+	next *chain.State, started store.StartedBlock,
 ) error {
-	earlier, fingerprint := e.unfinished.StartedBlock, computeFingerprint(response)
-	doubt, err := e.findDoubt(state, decision, response)
-	if err != nil {
-		return err
-	}
+	earlier, fingerprint, doubt := e.unfinished.StartedBlock, computeFingerprint(next), e.findDoubt(response, next)
 	isReproduced := slices.Equal(fingerprint, earlier.RejectedFingerprint)
 	if isReproduced && earlier.IsFingerprintUnique || earlier.SeemsRestarted && (isReproduced || doubt == "") {
 		return nil
 	}
-	started.RejectedFingerprint, started.IsFingerprintUnique = fingerprint, true
+	// An application may exit at a probe, which is then the restart that the next attempt needs.
+	started.RejectedFingerprint = fingerprint
+	if err := e.config.Store.SaveStartedBlock(started); err != nil {
+		return err
+	}
+	started.IsFingerprintUnique = true
 	for index := 0; index < probeCount && started.IsFingerprintUnique; index++ {
-		probe, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, nil)
+		_, probe, err := e.executeDecision(ctx, state, decision)
 		if err != nil {
 			return err
 		}
@@ -57,29 +58,23 @@ func (e *Executor) checkRepetition(
 
 // findDoubt returns why response looks like a second execution, or an empty string. Reports of under a third of the
 // power prove nothing, so they excuse a failed transaction only beside a sign of a restart.
-func (e *Executor) findDoubt(
-	state *chain.State, decision Decision, response *abci.ResponseFinalizeBlock,
-) (string, error) {
+func (e *Executor) findDoubt(response *abci.ResponseFinalizeBlock, next *chain.State) string {
 	var agreeingPower, dissentingPower int64
 	if e.unfinished.SumReports != nil {
-		next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
-		if err != nil {
-			return "", err
-		}
 		agreeingPower, dissentingPower = e.unfinished.SumReports(next)
 	}
 	isSupported := agreeingPower > dissentingPower
 	switch {
 	case dissentingPower > 0 && !isSupported:
-		return "other validators report other results", nil
+		return "other validators report other results"
 	case slices.ContainsFunc(response.TxResults, (*abci.ExecTxResult).IsErr) &&
 		(!isSupported || !e.unfinished.SeemsRestarted):
-		return "a transaction has failed", nil
+		return "a transaction has failed"
 	}
-	return "", nil
+	return ""
 }
 
-// computeFingerprint covers the application hash and the result codes.
-func computeFingerprint(response *abci.ResponseFinalizeBlock) []byte {
-	return new(sha256.Sum256(fmt.Appendf(nil, "%x %d", response.AppHash, GetResultCodes(response))))[:]
+// computeFingerprint covers every result on which nodes must agree, through next, the state after the block.
+func computeFingerprint(next *chain.State) []byte {
+	return new(sha256.Sum256(chain.MustMarshal(next.ToProto())))[:]
 }

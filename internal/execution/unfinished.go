@@ -26,6 +26,8 @@ var ErrUnfinishedBlock = errors.New("the node stopped during the next block, whi
 const restartAdvice = "nothing was committed; restart the application, which may hold an uncommitted block from " +
 	"before the node's restart. If this error persists, " + resynchronizationAdvice
 
+var errDifferentResults = errors.New("results differ from the committed ones: " + restartAdvice)
+
 // Process is implemented by an application that can outlive the node. Each method may describe a proxy instead.
 type Process interface {
 	// GetListenerID returns a value that changes when the application restarts, or an empty string.
@@ -51,32 +53,36 @@ type KnownOutcome struct {
 	SumReports func(state *chain.State) (agreeingPower, dissentingPower int64)
 }
 
-// finalizeNewBlock executes a block whose results the store lacks.
+// finalizeNewBlock executes a block whose results the store lacks, and returns them with the state after it.
 func (e *Executor) finalizeNewBlock(
 	ctx context.Context, state *chain.State, decision Decision,
-) (*abci.ResponseFinalizeBlock, error) {
+) (*abci.ResponseFinalizeBlock, *chain.State, error) {
 	started := store.StartedBlock{Height: state.Height + 1}
 	if process, isExternal := e.config.Application.(Process); isExternal {
 		started.ListenerID = process.GetListenerID()
 		if err := e.config.Store.SaveStartedBlock(started); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	response, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
+	response, next, err := e.executeDecision(ctx, state, decision)
+	if started.IsRefused = errors.Is(err, ErrBlockRefused); started.IsRefused {
+		err = errors.Join(err, e.config.Store.SaveStartedBlock(started))
+	}
 	switch isRepeated := started.Height == e.unfinished.Height; {
 	case err != nil:
 	case isRepeated && e.unfinished.ProvenState != nil:
-		err = checkResultingState(state, decision, response, e.unfinished.ProvenState)
+		if !IsSameState(next, e.unfinished.ProvenState) {
+			err = errDifferentResults
+		}
 	case decision.NextHeader != nil:
-		err = checkExecution(response, decision.NextHeader.AppHash, decision.CertifiedCodes)
+		err = checkAppHash(next.AppHash, decision.NextHeader.AppHash)
+		if err == nil && contradictsResults(decision.NextHeader, next) {
+			err = errDifferentResults
+		}
 	case isRepeated:
-		err = e.checkRepetition(ctx, state, decision, response, started)
+		err = e.checkRepetition(ctx, state, decision, response, next, started)
 	}
-	if errors.Is(err, ErrBlockRefused) {
-		// A restarted node must get the refusal again, since Cosmovisor waits for the status that follows it.
-		err = errors.Join(err, e.config.Store.SaveStartedBlock(store.StartedBlock{}))
-	}
-	return response, err
+	return response, next, err
 }
 
 // RepeatUnfinishedBlock ends ErrUnfinishedBlock without the block's results. Its execution must lead to
@@ -110,7 +116,14 @@ func (e *Executor) checkUnfinishedBlock(appHeight int64) error {
 	} else {
 		started.SeemsRestarted = started.SeemsRestarted || process.HasStartedAfterNode()
 	}
-	if e.unfinished.StartedBlock = started; started.SeemsRestarted {
+	if started.IsRefused && started.SeemsRestarted { // This is an upgrade, and the new process holds nothing.
+		return e.config.Store.SaveStartedBlock(store.StartedBlock{})
+	}
+	switch e.unfinished.StartedBlock = started; {
+	case started.IsRefused:
+		// Cosmovisor waits for the status that follows a refusal, so the block executes at once, but as a repetition.
+		return nil
+	case started.SeemsRestarted:
 		return cmp.Or(e.config.Store.SaveStartedBlock(started), ErrUnfinishedBlock)
 	}
 	return fmt.Errorf("%w; restart the application while the node runs, unless peers prove its results",
@@ -132,23 +145,21 @@ func (e *Executor) RecordApplicationExit(ctx context.Context) error {
 	return e.config.Store.SaveStartedBlock(started)
 }
 
-func checkResultingState(
-	state *chain.State, decision Decision, response *abci.ResponseFinalizeBlock, expected *chain.State,
-) error {
-	next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
-	if err == nil && !IsSameState(next, expected) {
-		err = errors.New("results differ from the committed ones: " + restartAdvice)
-	}
-	return err
-}
-
-// checkExecution compares response with the known outcome of its block. expectedCodes is nil if they are unknown.
-func checkExecution(response *abci.ResponseFinalizeBlock, expectedAppHash []byte, expectedCodes []uint32) error {
-	if !bytes.Equal(response.AppHash, expectedAppHash) {
-		return fmt.Errorf("application hash is %X, expected %X: %s", response.AppHash, expectedAppHash, restartAdvice)
-	}
-	if expectedCodes != nil && !slices.Equal(GetResultCodes(response), expectedCodes) {
-		return errors.New("result codes differ from the committed ones: " + restartAdvice)
+func checkAppHash(appHash, expected []byte) error {
+	if !bytes.Equal(appHash, expected) {
+		return fmt.Errorf("application hash is %X, expected %X: %s", appHash, expected, restartAdvice)
 	}
 	return nil
+}
+
+// checkReplay compares response with the stored one of its block. It ignores gas, which the application's caches can
+// change without any effect on its state.
+func checkReplay(response, stored *abci.ResponseFinalizeBlock) error {
+	err := checkAppHash(response.AppHash, stored.AppHash)
+	if err == nil && !slices.EqualFunc(response.TxResults, stored.TxResults, func(first, second *abci.ExecTxResult) bool {
+		return first.Code == second.Code && bytes.Equal(first.Data, second.Data)
+	}) {
+		err = errDifferentResults
+	}
+	return err
 }

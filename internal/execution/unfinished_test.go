@@ -74,6 +74,7 @@ func TestCommitOnlyFirstExecutionOfUnfinishedBlock(t *testing.T) {
 		"keeps with failure":    {application{BlockReward: 1}, []byte{0, 7}, []string{"AA", "AU", "PPPAA", "UU"}},
 		"succeeds only later":   {application{}, []byte{1, 0}, []string{"PAA", "NUU"}},
 		"rewards empty block":   {application{BlockReward: 1}, nil, []string{"A", "NNNA", "UU", "NUU", "FA"}},
+		"hash lags":             {application{BlockReward: 1, HasLaggingHash: true}, []byte{0}, []string{"NNA", "UU"}},
 		"alternates":            {application{BlockReward: 128}, nil, []string{"NNNNA"}},
 	} {
 		for _, schedule := range test.schedules {
@@ -111,33 +112,81 @@ func TestRepeatedBlockMustLeadToProvenState(t *testing.T) {
 }
 
 func TestCommitNoReplayOnUncommittedState(t *testing.T) {
-	network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
-	options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: application.Replace}
-	node := network.StartNode(t, options)
-	node.CommitBlock(t)
-	application.IgnoresCommit = true
-	node.CommitBlock(t, []byte{0})
-	require.NoError(t, node.Close())
-	application.IgnoresCommit = false
-	_, err := network.OpenNode(t, options)
-	require.ErrorContains(t, err, "restart the application")
-	require.EqualValues(t, 1, application.Height)
-	application.Restart()
-	require.Nil(t, network.StartNode(t, options).GetMismatch())
-	require.EqualValues(t, 2, application.Height)
+	for _, application := range []*executiontest.CounterApplication{{}, {BlockReward: 1, HasLaggingHash: true}} {
+		network := executiontest.NewNetwork(t, 0, 10)
+		options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: application.Replace}
+		node := network.StartNode(t, options)
+		node.CommitBlock(t)
+		application.IgnoresCommit = true
+		node.CommitBlock(t, []byte{0})
+		require.NoError(t, node.Close())
+		application.IgnoresCommit = false
+		_, err := network.OpenNode(t, options)
+		require.ErrorContains(t, err, "restart the application")
+		require.EqualValues(t, 1, application.Height)
+		application.Restart()
+		require.Nil(t, network.StartNode(t, options).GetMismatch())
+		require.EqualValues(t, 2, application.Height)
+	}
 }
 
 func TestCommitNoExecutionThatContradictsNextHeader(t *testing.T) {
-	network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{BlockReward: 1}
-	source := network.StartNode(t,
-		executiontest.Options{WrapApplication: (&executiontest.CounterApplication{BlockReward: 1}).Replace})
-	decisions := source.CommitTransferBlocks(t, 2, 0)
-	node := network.StartNode(t, executiontest.Options{WrapApplication: application.Replace})
-	_, err := application.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{})
-	require.NoError(t, err)
-	decisions[0].NextHeader = &decisions[1].Block.Header
-	require.ErrorContains(t, node.ApplyBlock(t.Context(), decisions[0]), "restart the application")
-	require.Zero(t, application.Height)
+	for _, hasLaggingHash := range []bool{false, true} {
+		network := executiontest.NewNetwork(t, 0, 10)
+		application := &executiontest.CounterApplication{BlockReward: 1, HasLaggingHash: hasLaggingHash}
+		source := network.StartNode(t, executiontest.Options{WrapApplication: new(*application).Replace})
+		first, second := source.CommitBlock(t, []byte{0}), source.CommitBlock(t)
+		node := network.StartNode(t, executiontest.Options{WrapApplication: application.Replace})
+		_, err := application.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{})
+		require.NoError(t, err)
+		first.NextHeader = &second.Block.Header
+		require.ErrorContains(t, node.ApplyBlock(t.Context(), first), "restart the application")
+		require.Zero(t, application.Height)
+	}
+}
+
+func TestCommitRefusedBlockOnlyOnCleanState(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
+		options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: application.Replace}
+		node := network.StartNode(t, options)
+		node.CommitBlock(t)
+		decision := node.DecideBlock(t, node.ProposeBlock(t, []byte{0}, []byte{7}))
+		application.AfterFinalize = func(context.Context) error { return execution.ErrBlockRefused }
+		for range 2 {
+			require.ErrorIs(t, node.ApplyBlock(t.Context(), decision), execution.ErrBlockRefused)
+			require.NoError(t, node.Close())
+			node = network.StartNode(t, options)
+			require.Nil(t, node.GetMismatch(), "a restarted node gets the refusal again")
+		}
+		require.NoError(t, node.Close())
+		if application.AfterFinalize = nil; isRestarted {
+			application.Restart()
+			require.NoError(t, network.StartNode(t, options).ApplyBlock(t.Context(), decision))
+		} else {
+			err := network.StartNode(t, options).ApplyBlock(t.Context(), decision)
+			require.ErrorIs(t, err, execution.ErrRepetitionRejected)
+		}
+	}
+}
+
+func TestApplicationThatExitsAtProbeCommitsAfterItsRestart(t *testing.T) {
+	network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
+	options, decision := interruptBlock(t, network, application, []byte{7})
+	application.Restart()
+	errExit, callCount := errors.New("FinalizeBlock has repeated without Commit"), 0
+	application.AfterFinalize = func(context.Context) error {
+		if callCount++; callCount%2 == 0 {
+			return errExit
+		}
+		return nil
+	}
+	node := network.StartNode(t, options)
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), execution.KnownOutcome{}))
+	require.ErrorIs(t, node.ApplyBlock(t.Context(), decision), errExit)
+	require.NoError(t, node.Close())
+	application.Restart()
+	require.True(t, attemptRepetition(t, network, options, decision))
 }
 
 func TestFinishReplayedBlockAfterCancellation(t *testing.T) {
@@ -184,7 +233,7 @@ func TestDetectRestartOfRemoteApplication(t *testing.T) {
 	require.True(t, remote.HasExited(t.Context()))
 }
 
-func TestEraseStartedBlockOnlyAfterConfirmedRefusal(t *testing.T) {
+func TestRecordOnlyConfirmedRefusal(t *testing.T) {
 	// The server closes only the connection of a request that panics.
 	closeConnection := func(context.Context) error { panic("close the connection") }
 	hasClosed := false
@@ -218,7 +267,7 @@ func TestEraseStartedBlockOnlyAfterConfirmedRefusal(t *testing.T) {
 			require.Equal(t, test.isRefusal, errors.Is(err, execution.ErrBlockRefused))
 			started, err := node.Store.LoadStartedBlock()
 			require.NoError(t, err)
-			require.Equal(t, test.isRefusal, started.Height == 0)
+			require.Equal(t, test.isRefusal, started.IsRefused)
 		})
 	}
 }

@@ -15,7 +15,7 @@ After a start, the first of these rules that applies decides:
 | The node has a key, and a quorum has been reachable for 3 s without results | Makes one attempt, as below |
 | Nothing | Waits |
 
-An attempt executes the block, and takes a fingerprint of hash and codes. The application *seems restarted* if its socket is a new one, it refused a connection and its socket is unknown, or it closed its connections.
+An attempt executes the block, and takes a fingerprint of the resulting state, which [at first](../bugs/repetition-with-lagging-hash.md) covered only hash and codes. The application *seems restarted* if its socket is a new one, it refused a connection and its socket is unknown, or it closed its connections.
 A firewall that rejected connections for 2 s once passed for a restart although the socket was unchanged; before a remote application it still does.
 
 | The attempt commits if | Because |
@@ -61,7 +61,7 @@ application is ahead of its store waits 3 s for proven results. If a peer has th
 | A proxy restarts again after the refusal, and further executions change nothing | An application that discards uncommitted state restarts twice, and a transaction truly fails |
 | The application accepts every transaction again with no further effect, but reports a validator update only once | It discards uncommitted state |
 
-A state that repeats after exactly three executions also passes the first way. A refused block counts as not started, because Cosmovisor needs the refusal again after a restart of the node.
+A state that repeats after exactly three executions also passes the first way. A refused block executes at once after a restart of the node, because Cosmovisor needs the refusal again. [It once counted as not started](../bugs/second-execution-after-error.md).
 
 **Cost:** One more `fdatasync` per block with an external application. If a crash leaves no third of the power with the results, the chain resumes 3 s later.
 It needs a second restart of the applications if a transaction of that block fails and no validator confirms that, or if the nodes could not see the first one. A node that could not decide the block before the others stopped voting

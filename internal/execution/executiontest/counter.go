@@ -21,12 +21,14 @@ type CounterApplication struct {
 	// BlockReward is added to the state by each execution.
 	BlockReward                                              byte
 	DiscardsUncommitted, IgnoresCommit, HasRefusedConnection bool
+	// HasLaggingHash makes a block's hash that of the state before it. Only each result's data then shows the new state.
+	HasLaggingHash bool
 	// AfterFinalize, if set, gives the error of FinalizeBlock.
 	AfterFinalize func(context.Context) error
 
 	// A state is the next sequence number and the sum of the rewards.
-	committed, working [2]byte
-	restartCount       int
+	committed, working, previous [2]byte
+	restartCount                 int
 }
 
 var _ execution.Process = (*CounterApplication)(nil)
@@ -66,7 +68,11 @@ func (*CounterApplication) HasExited(context.Context) bool { return false }
 
 // Info reports the committed state.
 func (a *CounterApplication) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
-	return &abci.ResponseInfo{LastBlockHeight: a.Height, LastBlockAppHash: new(a.committed)[:]}, nil
+	state := a.committed
+	if a.HasLaggingHash {
+		state = a.previous
+	}
+	return &abci.ResponseInfo{LastBlockHeight: a.Height, LastBlockAppHash: state[:]}, nil
 }
 
 // FinalizeBlock gives code 1 to a transaction that is not the next sequence number.
@@ -85,7 +91,12 @@ func (a *CounterApplication) FinalizeBlock(
 		response.TxResults = append(response.TxResults, result)
 	}
 	a.working[1] += a.BlockReward
-	response.AppHash = new(a.working)[:]
+	if response.AppHash = new(a.working)[:]; a.HasLaggingHash {
+		for _, result := range response.TxResults {
+			result.Code, result.Data = abci.CodeTypeOK, response.AppHash
+		}
+		response.AppHash = new(a.committed)[:]
+	}
 	if a.AfterFinalize != nil {
 		err = a.AfterFinalize(ctx)
 	}
@@ -95,7 +106,7 @@ func (a *CounterApplication) FinalizeBlock(
 // Commit does nothing with IgnoresCommit, as if the node had crashed just before.
 func (a *CounterApplication) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	if !a.IgnoresCommit {
-		a.Height, a.committed = a.Height+1, a.working
+		a.Height, a.previous, a.committed = a.Height+1, a.committed, a.working
 	}
 	return &abci.ResponseCommit{}, nil
 }
