@@ -246,6 +246,12 @@ func TestConsecutiveSequencesAreAcceptedBehindALoadBalancer(t *testing.T) {
 	first.deliverEntries(second.takeEntries()...)
 	first.requireReap("0", "1", "2", "3")
 	require.EqualValues(t, 32, first.submitText("9").Response.Code)
+
+	// An earlier submission of the same request has used the wait.
+	ctx, cancel := context.WithTimeout(WithArrivalTime(t.Context(), time.Now().Add(-time.Minute)), 30*time.Second)
+	defer cancel()
+	require.EqualValues(t, 32, second.SubmitBatch(ctx, toBytes("9"))[0].Response.Code)
+	require.NoError(t, ctx.Err())
 }
 
 func TestSequencesOfDifferentOriginsAreCheckedInAnOrderThatPasses(t *testing.T) {

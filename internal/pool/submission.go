@@ -23,6 +23,14 @@ const (
 
 func repeatError(err error, count int) []Result { return slices.Repeat([]Result{{Err: err}}, count) }
 
+type arrivalTimeKey struct{}
+
+// WithArrivalTime makes SubmitBatch count its wait for another origin's predecessor from arrivalTime, so that the calls
+// for one request share that wait.
+func WithArrivalTime(ctx context.Context, arrivalTime time.Time) context.Context {
+	return context.WithValue(ctx, arrivalTimeKey{}, arrivalTime)
+}
+
 // SubmitBatch checks a client's transactions in order, and hands each admitted one to the lanes. Call Replicate before
 // telling the client that they are accepted.
 func (p *Pool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result {
@@ -31,7 +39,11 @@ func (p *Pool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result 
 	if p.waitingCount.Add(count) > max(count, maxWaitingTransactions) || p.state.Load() == nil {
 		return repeatError(ErrBusy, len(transactions))
 	}
-	results, startTime := make([]Result, 0, len(transactions)), time.Now()
+	results := make([]Result, 0, len(transactions))
+	startTime, hasArrivalTime := ctx.Value(arrivalTimeKey{}).(time.Time)
+	if !hasArrivalTime {
+		startTime = time.Now()
+	}
 	for maxBytes := firstPartBytes; len(results) < len(transactions); maxBytes *= 2 {
 		remaining := transactions[len(results):]
 		minPrice, err := p.prepareAdmission(ctx)

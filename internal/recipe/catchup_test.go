@@ -156,6 +156,16 @@ func TestEvictOldBlockThatNoPeerHasRequestedForLongest(t *testing.T) {
 	require.Nil(t, blocks.findBlock(blockKey{Height: maxSmallBlockCount - 2}))
 }
 
+func TestLargeBlocksTakeAtMost48MiBOrEightSlots(t *testing.T) {
+	for blockBytes, expectedCount := range map[int]int{1 << 20: 32, 4 << 20: 12, 16 << 20: 8} {
+		blocks, buffer := newCluster(t, 8, 1, 0).nodes[0].blocks, make([]byte, blockBytes)
+		for height := range int64(2 * maxSmallBlockCount) {
+			blocks.trackBlock(blockKey{Height: height}).buffer = buffer
+		}
+		require.Equal(t, expectedCount, len(blocks.blocks), "blockBytes=%d", blockBytes)
+	}
+}
+
 // The slowest server needs over assemblyTimeout.
 func TestOldBlocksGetOnlySpareLoadOfServer(t *testing.T) {
 	const uplinkRate, blockCount = 2e6, 3

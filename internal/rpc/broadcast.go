@@ -56,11 +56,13 @@ func (b *transactionBatch) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*[][]byte)(b))
 }
 
-// admitBatch waits without a worker while the node expects a lane.
-func (s *Server) admitBatch(call *jsonrpc.Call, deadline time.Time, transactions [][]byte) ([]pool.Result, error) {
+// admitBatch waits without a worker while the node expects a lane. The pool has had one since startTime, if at all.
+func (s *Server) admitBatch(
+	call *jsonrpc.Call, startTime, deadline time.Time, transactions [][]byte,
+) ([]pool.Result, error) {
 	var results []pool.Result
 	err := s.runCheck(call, deadline, func(ctx context.Context) {
-		results = s.backend.Mempool.SubmitBatch(ctx, transactions)
+		results = s.backend.Mempool.SubmitBatch(pool.WithArrivalTime(ctx, startTime), transactions)
 	})
 	if err != nil {
 		return nil, err
@@ -75,7 +77,7 @@ func (s *Server) admitBatch(call *jsonrpc.Call, deadline time.Time, transactions
 	}); err != nil {
 		return nil, err
 	}
-	return s.admitBatch(call, deadline, transactions)
+	return s.admitBatch(call, time.Now(), deadline, transactions)
 }
 
 // submitBatch returns once the admitted transactions would survive the failure of this node, or at the call's deadline.
@@ -87,7 +89,7 @@ func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]pool.
 		return nil, err
 	}
 	deadline := cmp.Or(call.AnswerDeadline, time.Now().Add(s.getCheckTimeout()))
-	results, err := s.admitBatch(call, deadline, transactions)
+	results, err := s.admitBatch(call, call.ReceivedAt, deadline, transactions)
 	if err != nil {
 		return nil, err
 	}

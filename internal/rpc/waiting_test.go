@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abci "github.com/cometbft/cometbft/abci/types"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/client"
@@ -184,4 +187,78 @@ func TestQueryResponsesAreChargedBeforeTheyWaitForWorker(t *testing.T) {
 	node.sendRequest("/list", "")
 	require.NoError(t, errors.Join(<-results, <-results))
 	require.ErrorContains(t, <-results, "in transit exceed")
+}
+
+// delayedMempool admits every transaction, and confirms none before it has admitted expectedCount.
+type delayedMempool struct {
+	unconfirmedMempool
+	admitted      []string
+	expectedCount int
+	confirmed     chan struct{}
+}
+
+func (m *delayedMempool) SubmitBatch(ctx context.Context, transactions [][]byte) []pool.Result {
+	if m.admitted = append(m.admitted, string(transactions[0])); len(m.admitted) == m.expectedCount {
+		close(m.confirmed)
+	}
+	return m.unconfirmedMempool.SubmitBatch(ctx, transactions)
+}
+
+func (m *delayedMempool) Replicate(ctx context.Context, _ [][]byte) error {
+	select {
+	case <-m.confirmed:
+		return nil
+	case <-ctx.Done():
+		return m.unconfirmedMempool.Replicate(ctx, nil)
+	}
+}
+
+func TestSubmissionsOfAnArrayAreAdmittedInOrderAndShareTheWaitForTheBackup(t *testing.T) {
+	node := startTestNode(t, 1)
+	texts := strings.Split("abcdefghijklmnopqrstuvwxyz", "")
+	mempool := &delayedMempool{expectedCount: len(texts), confirmed: make(chan struct{})}
+	node.server.backend.Mempool = mempool
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requests := node.comet.NewBatch()
+	for _, text := range texts {
+		_, err := requests.BroadcastTxSync(ctx, []byte(text))
+		require.NoError(t, err)
+	}
+	results, err := requests.Send(ctx)
+	require.NoError(t, err)
+	require.Equal(t, texts, mempool.admitted)
+	for index, result := range results {
+		require.EqualValues(t, cmttypes.Tx(texts[index]).Hash(), result.(*coretypes.ResultBroadcastTx).Hash)
+	}
+}
+
+// deadlineMempool records the deadline of each wait for a backup.
+type deadlineMempool struct {
+	unconfirmedMempool
+	deadlines chan time.Time
+}
+
+func (m deadlineMempool) Replicate(ctx context.Context, _ [][]byte) error {
+	deadline, _ := ctx.Deadline()
+	m.deadlines <- deadline
+	return nil
+}
+
+func TestSubmissionsOfAnArrayShareTheDefaultDeadline(t *testing.T) {
+	const expectedTimeout = 2500 * time.Millisecond
+	node := startTestNode(t, 1, func(config *Config) { config.submitTimeout = 0 })
+	mempool := deadlineMempool{deadlines: make(chan time.Time, 2)}
+	node.server.backend.Mempool = mempool
+	requests := node.comet.NewBatch()
+	for range cap(mempool.deadlines) {
+		_, err := requests.BroadcastTxSync(t.Context(), []byte("a"))
+		require.NoError(t, err)
+	}
+	startTime := time.Now()
+	_, err := requests.Send(t.Context())
+	require.NoError(t, err)
+	deadline := <-mempool.deadlines
+	require.Equal(t, deadline, <-mempool.deadlines)
+	require.WithinRange(t, deadline.Add(-expectedTimeout), startTime, time.Now())
 }

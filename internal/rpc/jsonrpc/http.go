@@ -150,7 +150,7 @@ func (s *Server) handleURIRequest(
 	name string,
 	form []byte,
 ) {
-	call := &Call{Context: request.Context(), ID: uriRequestID, server: s, receivedAt: time.Now()}
+	call := &Call{Context: request.Context(), ID: uriRequestID, server: s, ReceivedAt: time.Now()}
 	result, err := s.execute(call, memory, name, func(target any) error {
 		if json.Valid(form) {
 			return errors.New("post a JSON-RPC request to the path /")

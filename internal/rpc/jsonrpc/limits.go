@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -53,29 +54,29 @@ func (s *Server) waitForRateLimit(ctx context.Context) error {
 	return nil
 }
 
-// reservation is one message's share of MaxBufferedBytes.
+// reservation is one message's share of MaxBufferedBytes. The requests of a batch can use it concurrently.
 type reservation struct {
-	server      *Server
-	size        int64
-	resultBytes int
+	server            *Server
+	size, resultBytes atomic.Int64
 }
 
 // grow charges nothing if it fails.
 func (r *reservation) grow(size int) error {
-	limit, total := r.server.limits.MaxBufferedBytes, r.size+int64(size)
+	limit, total := r.server.limits.MaxBufferedBytes, r.size.Load()+int64(size)
 	if r.server.bufferedBytes.Add(int64(size)) > int64(limit) && total > smallMessageBytes {
 		r.server.bufferedBytes.Add(-int64(size))
 		r.server.memoryRefusalCount.Add(1)
 		return NewServerError("server is overloaded: requests and replies in transit exceed %d bytes", limit)
 	}
-	r.size = total
+	r.size.Add(int64(size))
 	return nil
 }
 
 // addResult leaves half of MaxBufferedBytes to other clients, unless a single result needs more. On success, the
 // result replaces reservedBytes.
 func (r *reservation) addResult(size, reservedBytes int) error {
-	if limit := r.server.limits.MaxBufferedBytes / 2; r.resultBytes > 0 && r.resultBytes+size > limit {
+	limit, resultBytes := r.server.limits.MaxBufferedBytes/2, int(r.resultBytes.Load())
+	if resultBytes > 0 && resultBytes+size > limit {
 		return NewServerError("the results of this batch exceed %d bytes; send fewer requests in one batch", limit)
 	}
 	if size < reservedBytes {
@@ -83,16 +84,16 @@ func (r *reservation) addResult(size, reservedBytes int) error {
 	} else if err := r.grow(size - reservedBytes); err != nil {
 		return err
 	}
-	r.resultBytes += size
+	r.resultBytes.Add(int64(size))
 	return nil
 }
 
 func (r *reservation) shrink(size int) {
 	r.server.bufferedBytes.Add(-int64(size))
-	r.size -= int64(size)
+	r.size.Add(-int64(size))
 }
 
-func (r *reservation) release() { r.shrink(int(r.size)) }
+func (r *reservation) release() { r.shrink(int(r.size.Load())) }
 
 // readMessage charges memory as the bytes arrive, so a declared length alone reserves nothing.
 func (s *Server) readMessage(reader io.Reader, memory *reservation) ([]byte, error) {

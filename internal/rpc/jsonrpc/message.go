@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -75,14 +76,15 @@ type Call struct {
 	AfterReply func()
 	// AnswerDeadline is zero unless the method has a Timeout. No wait for a worker exceeds it.
 	AnswerDeadline time.Time
+	// ReceivedAt is the start of that Timeout.
+	ReceivedAt time.Time
 
-	receivedAt time.Time
-	server     *Server
-	hasWorker  bool
-	memory     *reservation
+	server    *Server
+	hasWorker bool
+	memory    *reservation
 	// reservedBytes is the part of memory that Reserve has taken.
 	reservedBytes int
-	// startNextMessage, if set, lets the connection's next message run.
+	// startNextMessage, if set, lets the connection's next message run, or the next request of a batch.
 	startNextMessage func()
 }
 
@@ -186,41 +188,86 @@ type reply struct {
 // Each request's Call is a copy of template.
 func (s *Server) handleMessage(template Call, memory *reservation, message []byte) (reply, error) {
 	var answer reply
-	template.receivedAt = time.Now()
+	template.ReceivedAt = time.Now()
 	requests, isBatch, err := s.parseMessage(template.Context, message)
 	if err != nil {
 		return answer, err
 	}
 	separator := "["
-	for index, current := range requests {
-		if len(current.ID) == 0 || bytes.Equal(current.ID, nullID) {
+	for _, response := range s.executeRequests(template, memory, requests) {
+		if response.parts == nil {
 			continue
-		}
-		call := new(template)
-		call.ID = current.ID
-		var result []byte
-		var err error
-		if index > 0 { // The transport has counted the first request.
-			err = s.waitForRateLimit(call)
-			call.receivedAt = time.Now()
-		}
-		if err == nil {
-			result, err = s.execute(call, memory, current.Method, func(target any) error {
-				return decodeJSONParams(current.Params, target)
-			})
 		}
 		if isBatch {
 			answer.parts, separator = append(answer.parts, []byte(separator)), ","
 		}
-		answer.parts = append(answer.parts, encodeResponse(current.ID, err, result)...)
-		if call.AfterReply != nil {
-			answer.afterReply = append(answer.afterReply, call.AfterReply)
-		}
+		answer.parts = append(answer.parts, response.parts...)
+		answer.afterReply = append(answer.afterReply, response.afterReply...)
 	}
 	if isBatch && len(answer.parts) > 0 {
 		answer.parts = append(answer.parts, []byte("]"))
 	}
 	return answer, nil
+}
+
+// executeRequests starts requests in order, each after the end of all earlier ones. Consecutive requests with a Timeout
+// share their ReceivedAt instead, so each of those starts once its predecessor calls Wait.
+func (s *Server) executeRequests(template Call, memory *reservation, requests []request) []reply {
+	responses := make([]reply, len(requests))
+	var pipelined sync.WaitGroup
+	defer pipelined.Wait()
+	sharesDeadline := func(index int) bool {
+		return index > 0 && index < len(requests) &&
+			s.methods[requests[index-1].Method].Timeout > 0 && s.methods[requests[index].Method].Timeout > 0
+	}
+	for index, current := range requests {
+		if index > 0 && !sharesDeadline(index) {
+			pipelined.Wait()
+			template.ReceivedAt = time.Now()
+		}
+		if len(current.ID) == 0 || bytes.Equal(current.ID, nullID) {
+			continue
+		}
+		call := new(template)
+		if !sharesDeadline(index + 1) {
+			responses[index] = s.executeRequest(call, memory, current, index == 0)
+			continue
+		}
+		mayContinue := make(chan struct{})
+		call.startNextMessage = sync.OnceFunc(func() { close(mayContinue) })
+		pipelined.Go(func() {
+			defer call.startNextMessage()
+			responses[index] = s.executeRequest(call, memory, current, index == 0)
+		})
+		<-mayContinue
+	}
+	return responses
+}
+
+// executeRequest applies the rate limit, unless the transport has counted the request as the first of its message.
+func (s *Server) executeRequest(call *Call, memory *reservation, current request, isFirst bool) (response reply) {
+	var result []byte
+	var err error
+	if call.ID = current.ID; !isFirst {
+		ctx := call.Context
+		if timeout := s.methods[current.Method].Timeout; timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, call.ReceivedAt.Add(timeout))
+			defer cancel()
+		}
+		if err = s.waitForRateLimit(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			err = NewServerError("the earlier requests of this batch have used its time; send this one again")
+		}
+	}
+	if err == nil {
+		result, err = s.execute(call, memory, current.Method, func(target any) error {
+			return decodeJSONParams(current.Params, target)
+		})
+	}
+	if response.parts = encodeResponse(current.ID, err, result); call.AfterReply != nil {
+		response.afterReply = []func(){call.AfterReply}
+	}
+	return response
 }
 
 // execute decodes the parameters, runs the method and encodes its result, all on one worker.
@@ -235,7 +282,7 @@ func (s *Server) execute(
 		return nil, newMethodNotFoundError(name)
 	}
 	if method.Timeout > 0 {
-		call.AnswerDeadline = call.receivedAt.Add(method.Timeout)
+		call.AnswerDeadline = call.ReceivedAt.Add(method.Timeout)
 	}
 	switch {
 	case method.HasReservedWorker:
