@@ -480,7 +480,9 @@ All entries, by component:
 | [Accepted transactions were lost with their origin](bugs/acknowledged-and-discarded.md) | fixed |
 | [Origins resent a backlog just before it committed](bugs/backlog-looks-overdue.md) | fixed |
 | [Submissions waited up to 30 s for an answer](bugs/submissions-without-deadline.md) | fixed |
+| [Each submission of a JSON-RPC array had its own deadline](bugs/array-restarts-deadline.md) | fixed |
 | [A confirmed backup protected nothing](bugs/backup-without-effect.md) | fixed |
+| [A holder kept the only copy for up to 26 blocks, or until it expired](bugs/holder-keeps-only-copy.md) | fixed |
 | [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |
 | [An earlier release ran on a migrated home, without its pending transactions](bugs/downgrade-overlooks-pending.md) | fixed |
 | [A healthy chain refused transactions](bugs/healthy-chain-refuses.md) | fixed |

@@ -44,7 +44,15 @@ type backupRecord struct {
 	// At the clock dueAt, the node next looks for the transaction in its pool.
 	addedAt, dueAt int64
 	isObsolete     bool
+	// isOrphaned is set while the origin no longer asks for the record. The node then resends it at the clock resendAt,
+	// and doubles resendTimeout. Only restoreBackups uses these fields, so they need no mutex.
+	isOrphaned              bool
+	resendAt, resendTimeout int64
 }
+
+func (r *backupRecord) isResendDue(clock int64) bool { return r.isOrphaned && r.resendAt <= clock }
+
+func (r *backupRecord) isDue(clock int64) bool { return r.dueAt <= clock || r.isResendDue(clock) }
 
 func computeRecordBytes(transaction []byte) int { return len(transaction) + itemOverheadBytes }
 
@@ -187,8 +195,20 @@ func (s *backupStore) removeRecords(label originLabel, isRemoved func(*backupRec
 	}
 }
 
+// markOrphaned finds the records whose incarnation has sent no request for silentBlockCount blocks, and those that the
+// origin has not sent again since its start or this node's.
+func (o *originBackup) markOrphaned(clock, silentBlockCount int64) {
+	for _, record := range o.records {
+		if record.key != 0 && record.incarnation == o.incarnation {
+			record.isOrphaned = clock-o.heardAt >= silentBlockCount
+		} else {
+			record.isOrphaned = clock-record.addedAt >= minSilentBlocks
+		}
+	}
+}
+
 // advanceClock removes what is no longer pending, and returns the records of each origin that has a due one.
-func (s *backupStore) advanceClock(clock int64, maxBytes int) (due [][]*backupRecord) {
+func (s *backupStore) advanceClock(clock int64, maxBytes int, silentBlockCount int64) (due [][]*backupRecord) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.clock, s.maxBytes = clock, maxBytes
@@ -198,7 +218,8 @@ func (s *backupStore) advanceClock(clock int64, maxBytes int) (due [][]*backupRe
 			return record.isObsolete || clock-record.addedAt > lifetimeBlocks ||
 				record.key != 0 && record.incarnation == origin.incarnation && record.key < origin.firstKey
 		})
-		if slices.ContainsFunc(origin.records, func(record *backupRecord) bool { return record.dueAt <= clock }) {
+		origin.markOrphaned(clock, silentBlockCount)
+		if slices.ContainsFunc(origin.records, func(record *backupRecord) bool { return record.isDue(clock) }) {
 			due = append(due, slices.Clone(origin.records))
 		}
 	}

@@ -4,13 +4,20 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 )
 
-// restoreBlocks is the age at which a backup enters the holder's pool, unless it is there. A live origin has resent
-// the transaction by then.
-const restoreBlocks = minResendBlocks + 1
+const (
+	// restoreBlocks is the age at which a backup enters the holder's pool, unless it is there. A live origin has resent
+	// the transaction by then.
+	restoreBlocks = minResendBlocks + 1
+	// An origin with pending records sends its holder a request every second. After originTimeout without one, and at
+	// least minSilentBlocks, it may have lost them, so the holder resends them in its place.
+	originTimeout   = 3 * time.Second
+	minSilentBlocks = savedDelayBlocks
+)
 
 // restoreBackups follows each block. It puts into the pool the due backups that no batch has brought, or that the pool
 // has lost in a restart or a snapshot. They are overdue there, so the node proposes or resends them.
@@ -19,7 +26,8 @@ func (p *Pool) restoreBackups() {
 	l.mutex.Lock()
 	clock, maxBytes := l.clock, l.getMaxMemoryBytes()
 	l.mutex.Unlock()
-	for _, records := range p.backups.advanceClock(clock, maxBytes) {
+	silentBlockCount := max(minSilentBlocks, int64(originTimeout/p.state.Load().Params.BlockInterval()))
+	for _, records := range p.backups.advanceClock(clock, maxBytes, silentBlockCount) {
 		p.restoreOrigin(records, clock)
 	}
 }
@@ -27,7 +35,7 @@ func (p *Pool) restoreBackups() {
 // restoreOrigin takes all records of one origin, and restores them up to the last due one.
 func (p *Pool) restoreOrigin(records []*backupRecord, clock int64) {
 	p.backups.mutex.Lock()
-	for len(records) > 0 && records[len(records)-1].dueAt > clock {
+	for len(records) > 0 && !records[len(records)-1].isDue(clock) {
 		records = records[:len(records)-1]
 	}
 	p.backups.mutex.Unlock()
@@ -92,10 +100,14 @@ func (l *ledger) restoreRecords(
 			known.addedAt -= restoreBlocks
 		}
 		if hasAnswer && !known.isDelivered {
-			if known.markDelivered(nil, l.clock-2*minResendBlocks-maxResendJitter); l.link.hasNonces {
-				known.passCount = minPassCount
-			}
+			known.markDelivered(nil, l.clock-2*minResendBlocks-maxResendJitter)
+			known.mayBeOnlyCopy = l.link.hasNonces || record.isOrphaned
 		}
+		if record.isResendDue(l.clock) {
+			record.resendTimeout = max(restoreBlocks, 2*record.resendTimeout)
+			known.isResendDue, record.resendAt = true, l.clock+record.resendTimeout
+		}
+		l.hasOverdue = l.hasOverdue || l.isOverdue(known)
 		known.hasBackup, isHeld = known.isDelivered, isHeld || known.isHeld
 		streams = intersectStreams(streams, known.streams)
 	}

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -137,7 +138,7 @@ func TestPeersWithoutPowerFillOnlyTheirPartAndNotForGood(t *testing.T) {
 	}
 	require.False(t, isStored(2, 0, false))
 	require.True(t, isStored(3, 0, true))
-	holder.backups.advanceClock(2*restoreBlocks+1, holder.backups.maxBytes)
+	holder.backups.advanceClock(2*restoreBlocks+1, holder.backups.maxBytes, minSilentBlocks)
 	require.True(t, isStored(2, 0, false))
 }
 
@@ -154,7 +155,7 @@ func TestOtherSiteIsRememberedAcrossAPowerLoss(t *testing.T) {
 func TestRestorationThatOverlapsABlockRepeatsNoCommit(t *testing.T) {
 	holder, _ := openPlainNode(t)
 	holder.storeRequest(newRequest(1, 0, "committed", "pending"))
-	records := holder.backups.advanceClock(restoreBlocks, holder.backups.maxBytes)[0]
+	records := holder.backups.advanceClock(restoreBlocks, holder.backups.maxBytes, minSilentBlocks)[0]
 	_, skippedHeight := holder.ledger.listMissingRecords(records)
 	holder.commitBlock("committed")
 	isRestorable := map[*backupRecord]bool{records[0]: true, records[1]: true}
@@ -172,4 +173,64 @@ func TestHolderResendsWhatOnlyItsOwnApplicationRefuses(t *testing.T) {
 	holder.storeRequest(newRequest(1, 0, texts...))
 	require.Equal(t, texts[:2], listEntryTexts(holder.waitForResend(maxHolderTimeout)))
 	require.Equal(t, texts[2:], listEntryTexts(holder.commitAndResend(texts[:2]...)))
+}
+
+// Every node has crashed, and the origin has lost its disk.
+func TestHolderResendsTheOnlyCopySoonAfterItsStart(t *testing.T) {
+	forEachApplication(t, func(t *testing.T, newApplication func() Application) {
+		holder := openNode(t, newOptions(newApplication()))
+		holder.storeRequest(newRequest(1, 0, "1 0 0", "1 1 0"))
+		holder = holder.restartAfterPowerLoss()
+		require.Equal(t, []string{"1 0 0", "1 1 0"}, listEntryTexts(holder.waitForResend(3)))
+	})
+}
+
+func TestHolderResendsEarlyOnlyIfTheOriginNoLongerAsksForTheRecord(t *testing.T) {
+	forEachApplication(t, func(t *testing.T, newApplication func() Application) {
+		for incarnation, isResent := range map[uint64]bool{1: false, 2: true} {
+			holder := openNode(t, newOptions(newApplication()))
+			holder.storeRequest(newRequest(1, 0, "1 0 0"))
+			var entries []lane.Entry
+			for range 3 {
+				holder.storeRequest(lane.BackupRequest{Sender: mesh.NodeID{1}, Incarnation: incarnation})
+				entries = append(entries, holder.commitAndResend()...)
+			}
+			require.Equal(t, isResent, len(entries) > 0, "incarnation=%d", incarnation)
+		}
+	})
+}
+
+// Every node but the holder has crashed, so its pool has the transaction.
+func TestHolderResendsFromItsPoolAsEarlyAsTheLostOriginWould(t *testing.T) {
+	forEachApplication(t, func(t *testing.T, newApplication func() Application) {
+		holder := openNode(t, newOptions(newApplication()))
+		holder.storeRequest(newRequest(1, 0, "1 0 0"))
+		holder.deliverTexts(1, "1 0 0")
+		require.Equal(t, []string{"1 0 0"}, listEntryTexts(holder.waitForResend(minResendBlocks)))
+	})
+}
+
+// The proposers lack the entry before the faulty node's deliveries.
+func TestFaultyDeliveriesPostponeNoResendOfAHolder(t *testing.T) {
+	holder, _ := openPlainNode(t)
+	holder.storeRequest(newRequest(1, 0, "pending"))
+	var resendHeights []int
+	for height := 1; height <= 60; height++ {
+		holder.deliverTexts(1, "pending")
+		if len(holder.commitAndResend()) > 0 {
+			resendHeights = append(resendHeights, height)
+		}
+	}
+	require.Equal(t, []int{4, 10, 24, 52}, resendHeights)
+}
+
+// The origin has changed its holder.
+func TestFormerHolderResendsNoBacklogThatBlocksTakeInOrder(t *testing.T) {
+	holder, _ := openPlainNode(t)
+	backlog := strings.Split("abcdefghijklmnop", "")
+	holder.storeRequest(newRequest(1, 0, backlog...))
+	holder.deliverTexts(1, backlog...)
+	for _, text := range backlog {
+		require.Empty(t, holder.commitAndResend(text), text)
+	}
 }

@@ -51,6 +51,11 @@ type item struct {
 	firstBatch *batch.Reference
 	// wasSaved is set for another origin's transaction from before an orderly stop.
 	wasSaved bool
+	// isResendDue makes an orphaned backup overdue until this node resends it. No delivery postpones that, since a faulty
+	// node can deliver a transaction behind an entry that the proposers lack.
+	isResendDue bool
+	// mayBeOnlyCopy is set from the restoration of a backup to its next delivery or resend.
+	mayBeOnlyCopy bool
 	nonceFields
 	streamFields
 }
@@ -78,7 +83,7 @@ func (i *item) isSuspended() bool { return i.local != nil && i.local.isSuspended
 func (i *item) isSubmitted() bool { return i.local != nil && !i.local.isSuspended && !i.isRemoved }
 
 func (i *item) markDelivered(source *batch.Reference, clock int64) {
-	if i.lastSentAt = clock; !i.isDelivered {
+	if i.lastSentAt, i.mayBeOnlyCopy = clock, false; !i.isDelivered {
 		i.isDelivered, i.firstBatch, i.firstSentAt = true, source, clock
 	}
 }

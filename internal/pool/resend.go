@@ -40,8 +40,11 @@ func (l *ledger) isOverdue(pending *item) bool {
 	if pending.local == nil {
 		timeout = 2*timeout + l.resendJitter
 	}
-	return pending.isDelivered && !pending.isRemoved && l.clock-pending.lastSentAt >= timeout
+	return pending.isDelivered && !pending.isRemoved && (pending.isResendDue || l.clock-pending.lastSentAt >= timeout)
 }
+
+// mayBeMissing reports whether the proposers may lack the item, as minCount blocks show that have passed over it.
+func (i *item) mayBeMissing(minCount uint8) bool { return i.passCount >= minCount || i.mayBeOnlyCopy }
 
 // resendOverdue sends at most once for each block, and only while the lanes have room.
 func (p *Pool) resendOverdue(ctx context.Context) {
@@ -69,6 +72,7 @@ func (p *Pool) resendOverdue(ctx context.Context) {
 			}
 			maxBytes -= len(next.transaction)
 			transactions, price, next.lastSentAt = append(transactions, next.transaction), min(price, next.price), l.clock
+			next.isResendDue, next.mayBeOnlyCopy = false, false
 		}
 		if len(transactions) > 0 {
 			l.link.resendTransactions(transactions, price, height)
@@ -90,7 +94,7 @@ func (n *noncePool) listOverdue(context.Context) (overdue [][]*item, height int6
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	isDue := func(pending *item) bool {
-		return pending.local == nil && pending.rank != gapRank && pending.passCount >= minPassCount && n.isOverdue(pending)
+		return pending.local == nil && pending.rank != gapRank && pending.mayBeMissing(minPassCount) && n.isOverdue(pending)
 	}
 	if !slices.ContainsFunc(n.items, isDue) {
 		return nil, n.height
@@ -135,7 +139,7 @@ func (s *streamPool) findOverdueStreams() (overdue []uint64) {
 	isSeen := map[uint64]bool{}
 	for _, pending := range s.items {
 		if s.isResendable(pending) && !isSeen[pending.streams[0]] {
-			if isSeen[pending.streams[0]] = true; pending.passCount >= omittedPassCount && s.isOverdue(pending) {
+			if isSeen[pending.streams[0]] = true; pending.mayBeMissing(omittedPassCount) && s.isOverdue(pending) {
 				overdue = append(overdue, pending.streams[0])
 			}
 		}
@@ -155,7 +159,7 @@ func (s *streamPool) listPassedItems(streams map[uint64]bool) (passed []*item) {
 	// needsAll is set once an item is listed whose streams are not all known.
 	needsAll := false
 	for _, next := range slices.Backward(s.items[:end]) {
-		if !s.isResendable(next) || len(passed) == 0 && next.passCount < omittedPassCount {
+		if !s.isResendable(next) || len(passed) == 0 && !next.mayBeMissing(omittedPassCount) {
 			continue
 		}
 		isTruncated := len(next.streams) == maxStreamCount

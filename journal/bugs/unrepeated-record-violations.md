@@ -23,4 +23,4 @@ so each cause is that of a rerun on three cores, whose options may have differed
 | 9005, 9015 | A follower with a restored disk needed about 20 s to catch up | 9005 passed. In 9015, with an external application, an emptied follower took 16 and 28 s for about 270 blocks. On idle cores it took 2.5 s for all 446. Catch-up runs at a low priority, so busy cores are the likely cause |
 
 One rerun of 9015 lost five accepted transactions. Every node crashed, and their origin's disk was restored. 14 blocks later the chain halted, and three more nodes lost their disks.
-The holder is unknown, so this is probably the loss of two disks, which no promise covers. In 12 trials of such a crash, the holder's copy always committed: after 11 or 12 blocks if the holder proposes, and otherwise after 14 or 15.
+The holder is unknown, so this is probably the loss of two disks, which no promise covers. In 12 trials of such a crash, the holder's copy always committed: after 11 or 12 blocks if the holder proposes, and otherwise after 14 or 15. [A script has since reproduced that loss, and the wait is shorter](holder-keeps-only-copy.md).
