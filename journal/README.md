@@ -438,6 +438,7 @@ All entries, by component:
 | [A stranger filled a node's memory before genesis_time](bugs/packets-before-genesis-time.md) | fixed |
 | [One message of routes hung a node](bugs/routes-with-one-prefix.md) | fixed |
 | [A congested validator banned its honest sentry](bugs/slow-peer-is-banned.md) | fixed |
+| [Over 30 validator nodes behind one sentry evicted each other](bugs/sentry-admits-thirty-nodes.md) | fixed |
 | [A sentry served blocks at 6.9 MB/s on any link](bugs/serving-rate-never-rises.md) | fixed |
 | [Each height began with the timeouts of a fast chain](bugs/timeouts-relearned-at-each-height.md) | fixed |
 | [After a reordered block, every node fetched the next ones](bugs/skipped-transactions-fetched-again.md) | fixed |
@@ -698,4 +699,5 @@ All entries, by component:
 | [The test of a late snapshot chunk closed its own link](bugs/late-chunk-test-closed-its-link.md) | fixed |
 | [A test stopped a copied replica before its log was complete](bugs/marker-test-stopped-too-early.md) | fixed |
 | [Gossip and subscription tests failed on a saturated host](bugs/gossip-tests-on-wall-time.md) | code replaced by [mesh-switch](decisions/mesh-switch.md) |
+| [How many nodes a sentry serves](decisions/nodes-behind-a-sentry.md) | current |
 | [A thin link to the signer stayed full of proofs, and no key signed](bugs/signer-link-full-of-proofs.md) | fixed |

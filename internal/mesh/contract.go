@@ -123,6 +123,8 @@ type Link struct {
 	Power int64
 	// RoundTrip is the lowest measured round-trip time.
 	RoundTrip time.Duration
-	// IsGuarded is set if this node is the peer's sentry. Such a peer has no other source, and is always served.
+	// IsGuarded is set if this node is the peer's sentry. Such a peer has no other source, and always gets a feed.
 	IsGuarded bool
+	// HasReservedLanes is set for a guarded peer that gets every lane outside the uplink budget.
+	HasReservedLanes bool
 }

@@ -44,6 +44,7 @@ func (m *meshTopology) withSelector(use func(now time.Duration)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.selector.SetValidators(m.host.validators.Load())
+	m.selector.SetHasKeys(len(m.host.ownKeys.Load().proofs) > 0)
 	use(m.host.getUptime())
 }
 
@@ -57,13 +58,10 @@ func (h *Host) GetPeerPower(id ID) (power int64) {
 	return power
 }
 
-// IsSentryOf reports whether this node owes a peer the service of a sentry. Any node can appoint any other, so a node
-// with keys of its own serves only its persistent peers that way.
-func (h *Host) IsSentryOf(id ID) (isSentry bool) {
-	if len(h.ownKeys.Load().proofs) == 0 || h.persistentPeers[id] {
-		h.topology.withSelector(func(time.Duration) { isSentry = h.topology.selector.IsGuarding(id) })
-	}
-	return isSentry
+// GetSentryService returns what this node owes a peer that has appointed it as its sentry.
+func (h *Host) GetSentryService(id ID) (service overlay.SentryService) {
+	h.topology.withSelector(func(time.Duration) { service = h.topology.selector.GetSentryService(id) })
+	return service
 }
 
 func (h *Host) wakeMaintenance() {

@@ -172,7 +172,7 @@ func TestAppointmentAloneGetsNoSentry(t *testing.T) {
 	})
 	runHosts(t, hosts)
 	waitUntil(t, func() bool { return len(hosts[0].Peers()) == 3 && len(hosts[1].Peers()) == 3 })
-	waitUntil(t, func() bool { return hosts[0].IsSentryOf(hosts[2].ID()) })
-	require.False(t, hosts[0].IsSentryOf(hosts[3].ID()))
-	require.False(t, hosts[1].IsSentryOf(hosts[2].ID()))
+	waitUntil(t, func() bool { return hosts[0].GetSentryService(hosts[2].ID()) == overlay.SentryServiceReserved })
+	require.Equal(t, overlay.SentryServiceNone, hosts[0].GetSentryService(hosts[3].ID()))
+	require.Equal(t, overlay.SentryServiceNone, hosts[1].GetSentryService(hosts[2].ID()))
 }

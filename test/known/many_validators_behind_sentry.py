@@ -1,4 +1,3 @@
-# Expected failure (race): the sentry has \d+ of 36 nodes as peers, and the worst key signed \d+ of
 """36 validators name one ordinary node with --sentry. CONTROL=1 also lists them among that node's persistent peers."""
 from harness.sentry import *
 

@@ -125,15 +125,16 @@ func (t *Trees) rankChild(child *edge) int64 {
 	return child.peer.Power
 }
 
-// findLightestChild returns the child with the least rank, or nil. It spares guarded peers, and the reserved
-// children of each lane other than contested.
+// findLightestChild returns the child with the least rank, or nil. It spares peers with HasReservedLanes, and the
+// reserved children of each lane other than contested.
 func (t *Trees) findLightestChild(contested *lane) (lightest *edge) {
 	for _, followed := range t.lanes {
 		if followed.childCount <= followed.getReservedCount() && followed != contested {
 			continue
 		}
 		for _, child := range followed.edges {
-			if child.isChild && !child.peer.IsGuarded && (lightest == nil || t.rankChild(child) < t.rankChild(lightest)) {
+			isEvictable := child.isChild && !child.peer.HasReservedLanes
+			if isEvictable && (lightest == nil || t.rankChild(child) < t.rankChild(lightest)) {
 				lightest = child
 			}
 		}
@@ -143,7 +144,7 @@ func (t *Trees) findLightestChild(contested *lane) (lightest *edge) {
 
 // admitChild reports whether child gets a cursor. For a repair, it evicts a lighter child if it must.
 func (t *Trees) admitChild(child *edge, isRepair bool) bool {
-	if child.peer.IsGuarded || t.hasSlot(child.lane) {
+	if child.peer.HasReservedLanes || t.hasSlot(child.lane) {
 		return true
 	}
 	if !isRepair || t.isUplinkBusy() {

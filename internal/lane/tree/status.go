@@ -58,7 +58,7 @@ func (t *Trees) AppendStatus(buffer []byte, to *mesh.Peer) []byte {
 	buffer = appendDuration(buffer, t.computeCost())
 	for _, followed := range t.lanes {
 		remoteLag := byte(min(followed.getTip()-followed.remoteTip, unknownRemoteLag))
-		buffer = append(buffer, followed.alias, 2*remoteLag+encodeBool(to.IsGuarded || t.hasSlot(followed)))
+		buffer = append(buffer, followed.alias, 2*remoteLag+encodeBool(to.HasReservedLanes || t.hasSlot(followed)))
 		buffer = appendDuration(buffer, t.mesh.Now()-followed.advancedAt)
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(len(followed.records), math.MaxUint16)))
 		buffer = binary.AppendUvarint(append(buffer, followed.path.hopCount), followed.getTip())

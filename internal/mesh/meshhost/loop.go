@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/overlay"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/virtual"
 )
@@ -160,9 +161,10 @@ func (l *Loop) handlePeerChange(peer p2p.Peer, isConnected bool) {
 }
 
 func (l *Loop) describeLink(peer p2p.Peer) mesh.Link {
+	service := l.host.GetSentryService(peer.ID)
 	return mesh.Link{
-		ID: mesh.NodeID(peer.ID), Power: l.host.GetPeerPower(peer.ID),
-		RoundTrip: l.host.EstimateRoundTrip(peer.ID), IsGuarded: l.host.IsSentryOf(peer.ID),
+		ID: mesh.NodeID(peer.ID), Power: l.host.GetPeerPower(peer.ID), RoundTrip: l.host.EstimateRoundTrip(peer.ID),
+		IsGuarded: service != overlay.SentryServiceNone, HasReservedLanes: service == overlay.SentryServiceReserved,
 	}
 }
 

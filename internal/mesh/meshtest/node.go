@@ -171,6 +171,7 @@ func (n *Node) addPeer(peer *Node) {
 	n.Call(func() {
 		n.Mesh.AddPeer(mesh.Link{
 			ID: peer.ID, Power: peer.Power, RoundTrip: n.links[peer].roundTrip, IsGuarded: peer.IsGuarded,
+			HasReservedLanes: peer.IsGuarded,
 		})
 	})
 }

@@ -12,8 +12,6 @@ const (
 	maxStakedInboundCount = 22
 	// The heaviest protectedInboundCount inbound peers are never evicted.
 	protectedInboundCount = 11
-	// maxGuardedCount validator nodes behind a sentry need no inbound slot. Nor do its persistent peers.
-	maxGuardedCount = 8
 	// A full pool admits one node per turnoverInterval regardless of rank, so the first to arrive cannot keep it closed.
 	turnoverInterval = 5 * time.Second
 )
@@ -34,15 +32,13 @@ type rankedPeer struct {
 	power int64
 }
 
-type poolTable [poolCount][]rankedPeer
-
-func (t *poolTable) selectPool(member rankedPeer) pool {
-	switch {
+func selectPool(member rankedPeer, guardedRanks map[ID]int) pool {
+	switch _, hasGuardedSlot := guardedRanks[member.ID]; {
 	case member.IsOutbound || member.isPersistent:
 		return poolExempt
 	case member.power == 0:
 		return poolUnstaked
-	case member.IsGuarded && len(t[poolGuarded]) < maxGuardedCount:
+	case hasGuardedSlot:
 		return poolGuarded
 	default:
 		return poolStaked
@@ -55,20 +51,26 @@ func (s *Selector) rankPeer(member *peer) rankedPeer {
 
 // decideAdmission returns whether added may connect, and the peer that must make room for it, if any.
 func (s *Selector) decideAdmission(now time.Duration, added *peer) (victim *peer, isAdmitted bool) {
-	var pools poolTable
-	for _, connected := range s.peers {
-		if connected.ID != added.ID {
-			member := s.rankPeer(connected)
-			index := pools.selectPool(member)
-			pools[index] = append(pools[index], member)
-		}
+	others := slices.DeleteFunc(slices.Clone(s.peers), func(connected *peer) bool { return connected.ID == added.ID })
+	guardedRanks := s.rankGuardedPeers(append(others, added))
+	var pools [poolCount][]rankedPeer
+	for _, connected := range others {
+		member := s.rankPeer(connected)
+		index := selectPool(member, guardedRanks)
+		pools[index] = append(pools[index], member)
 	}
 	newcomer, staked, unstaked := s.rankPeer(added), pools[poolStaked], pools[poolUnstaked]
-	ownPool := pools.selectPool(newcomer)
+	ownPool := selectPool(newcomer, guardedRanks)
 	var outranks bool
 	switch {
-	case ownPool == poolExempt || ownPool == poolGuarded:
+	case ownPool == poolExempt || ownPool == poolGuarded && len(staked)+len(unstaked) <= maxInboundCount:
 		return nil, true
+	// Peers have lost their guarded slots since their admission, as by passing their stake to the newcomer.
+	case ownPool == poolGuarded && len(staked) > maxStakedInboundCount:
+		victim, _ = s.selectStakedVictim(staked, newcomer)
+		return victim, true
+	case ownPool == poolGuarded:
+		victim, outranks = selectUnstakedVictim(unstaked, newcomer)
 	case ownPool == poolStaked && len(staked) >= maxStakedInboundCount:
 		victim, outranks = s.selectStakedVictim(staked, newcomer)
 	case len(staked)+len(unstaked) < maxInboundCount:
@@ -104,25 +106,6 @@ func selectUnstakedVictim(members []rankedPeer, newcomer rankedPeer) (victim *pe
 		}
 	}
 	return victim, newcomer.power > 0 || counts[newcomer.Subnet]+1 < counts[victim.Subnet]
-}
-
-// IsGuarding reports whether a peer has appointed this node, and is persistent or among the maxGuardedCount heaviest
-// such peers with power. Of equal ones, the earlier counts.
-func (s *Selector) IsGuarding(id ID) bool {
-	var guarded []rankedPeer
-	for _, connected := range s.peers {
-		switch {
-		case !connected.IsGuarded:
-		case connected.ID == id && connected.isPersistent:
-			return true
-		default:
-			guarded = append(guarded, s.rankPeer(connected))
-		}
-	}
-	sortByPower(guarded)
-	return slices.ContainsFunc(guarded[:min(len(guarded), maxGuardedCount)], func(member rankedPeer) bool {
-		return member.ID == id && member.power > 0
-	})
 }
 
 func sortByPower(members []rankedPeer) {

@@ -55,12 +55,15 @@ type Selector struct {
 	ownValidators []chain.Address
 	random        *rand.Rand
 	validators    *chain.ValidatorSet
+	hasKeys       bool
 
 	book addressBook
 	// peers is in order of admission.
 	peers      []*peer
 	peerShares shareTable
-	slots      [regularSlotCount + spareSlotCount]slot
+	// guardedRanks caches rankGuardedPeers for peers. It is nil after a change of any input.
+	guardedRanks map[ID]int
+	slots        [regularSlotCount + spareSlotCount]slot
 
 	nextRetryAt, nextRotationAt, seedDialedAt time.Duration
 	nextTurnoverAt                            [poolCount]time.Duration
@@ -86,8 +89,9 @@ func (s *Selector) addJitter(interval time.Duration) time.Duration {
 
 // SetValidators sets the powers by which nodes rank. validators may be nil.
 func (s *Selector) SetValidators(validators *chain.ValidatorSet) {
-	s.book.hasCurrentShares = s.book.hasCurrentShares && validators == s.validators
-	s.validators = validators
+	if validators != s.validators {
+		s.validators, s.book.hasCurrentShares, s.guardedRanks = validators, false, nil
+	}
 }
 
 // SetOwnValidators sets the keys whose power this node can prove.
@@ -97,7 +101,7 @@ func (s *Selector) SetOwnValidators(validators []chain.Address) { s.ownValidator
 func (s *Selector) SetPeerValidators(id ID, validators []chain.Address) {
 	if connected := s.findPeer(id); connected != nil {
 		s.peerShares.replace(id, connected.Validators, validators)
-		connected.Validators = validators
+		connected.Validators, s.guardedRanks = validators, nil
 	}
 }
 
@@ -136,7 +140,7 @@ func (s *Selector) AddPeer(now time.Duration, description Peer) (evicted []ID, i
 	if replaced := s.findPeer(added.ID); replaced != nil {
 		s.deletePeer(replaced)
 	}
-	s.peers = append(s.peers, added)
+	s.peers, s.guardedRanks = append(s.peers, added), nil
 	s.peerShares.replace(added.ID, nil, added.Validators)
 	if known != nil {
 		known.isConnected = true
@@ -166,6 +170,7 @@ func (s *Selector) RemovePeer(now time.Duration, id ID, outcome Outcome) {
 func (s *Selector) deletePeer(removed *peer) {
 	s.peers = slices.DeleteFunc(s.peers, func(other *peer) bool { return other == removed })
 	s.peerShares.replace(removed.ID, removed.Validators, nil)
+	s.guardedRanks = nil
 	if known := s.book.byID[removed.ID]; known != nil {
 		known.isConnected = false
 		if removed.IsOutbound {

@@ -175,12 +175,13 @@ func TestAdmitPersistentAndGuardedPeersWhenFull(t *testing.T) {
 	runSeeds(t, listEqualPowers(60), func(n *testNetwork) {
 		sentry, persistent := n.nodes[0], n.addNode()
 		sentry.AddConfigured(persistent.self, "persistent", true)
+		sentry.SetHasKeys(true)
 		n.offerPeers(30, persistent.description.Subnet)
 		for _, node := range n.nodes[1:61] {
 			node.description.IsGuarded = node.index >= 30
 			sentry.AddPeer(0, node.description)
 		}
-		require.Len(n, sentry.peers, maxInboundCount+maxGuardedCount+1)
+		require.Len(n, sentry.peers, maxInboundCount+reservedGuardedCount+1)
 		require.NotNil(n, sentry.findPeer(persistent.self))
 	})
 }
