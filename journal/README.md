@@ -218,6 +218,8 @@ All entries, by component:
 | [A late reply made the signer status critical](bugs/status-compares-late-reply.md) | fixed |
 | [The signer status was ready in a halt after all nodes of a key had restarted](bugs/status-ready-after-nodes-restart.md) | fixed |
 | [A new node credential belonged to root](bugs/sudo-node-credential.md) | fixed |
+| [A node never read an ignored credential again](bugs/ignored-credential-is-not-read-again.md) | fixed |
+| [A removed key kept an empty node from syncing](bugs/removed-key-hides-trust-root.md) | fixed |
 | [An audit export omitted or cut entries](bugs/audit-export-omits-entries.md) | fixed |
 | [A change took effect through a later command, and the audit record lacked its own](bugs/audit-lacks-deferred-command.md) | fixed |
 | [`check-stop` said Yes beside a slow disk or a slow standby](bugs/check-stop-beside-slow-process.md) | fixed |

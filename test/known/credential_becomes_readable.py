@@ -1,4 +1,3 @@
-# Expected failure (race): the added key signed no block within 20 s
 """A credential with a further key reaches a running node with the wrong owner, as after `sudo cp`, and the operator corrects
 the owner. CONTROL=1 installs the file with the right owner.
 """

@@ -1,4 +1,3 @@
-# Expected failure (race): the node is at height -?\d+ after 45 s
 """InitChain replaces the validators, and the peer has pruned. An empty node's credential lists two keys, and the first has been
 removed from the cluster. CONTROL=1 removes the second.
 """

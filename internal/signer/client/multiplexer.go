@@ -88,8 +88,9 @@ type Multiplexer struct {
 	directory   string
 	started     time.Time
 	goroutines  sync.WaitGroup
-	// files is used only by the goroutine of Run.
-	files map[string]fileVersion
+	// files, and the error of each that is ignored, are used only by the goroutine of Run.
+	files      map[string]fileVersion
+	fileErrors map[string]string
 
 	mutex sync.Mutex
 	group *session.Group

@@ -42,35 +42,42 @@ func listCredentialFiles(directory string) (map[string]fileVersion, error) {
 	return files, nil
 }
 
-// reloadCredentials follows added, changed and deleted files. An invalid file changes nothing.
+// reloadCredentials follows added, changed and deleted files. An invalid file changes nothing. It is read again on each
+// call, since the remedy, such as a new owner or the deletion of another file, need not change its version.
 func (m *Multiplexer) reloadCredentials(ctx context.Context) {
 	files, err := listCredentialFiles(m.directory)
 	if err != nil {
 		m.environment.Logger.Error("cannot list signer credentials", "error", err)
 		return
 	}
-	read := map[string]Credential{}
+	read, fileErrors := map[string]Credential{}, map[string]string{}
 	for path, version := range files {
-		if m.files[path] == version {
+		if m.files[path] == version && m.fileErrors[path] == "" {
 			continue
 		}
 		if credential, err := ReadCredential(path); err != nil {
-			m.environment.Logger.Error("ignoring signer credential", "error", err)
+			fileErrors[path] = err.Error()
 		} else {
 			read[path] = credential
 		}
 	}
-	if m.files == nil || !maps.Equal(m.files, files) {
-		m.applyAndDeliver(func(now time.Duration) { m.replaceCredentials(ctx, now, files, read) })
+	if m.files == nil || len(read) > 0 || !maps.Equal(m.files, files) {
+		m.applyAndDeliver(func(now time.Duration) { maps.Copy(fileErrors, m.replaceCredentials(ctx, now, files, read)) })
 	}
-	m.files = files
+	for path, message := range fileErrors {
+		if message != m.fileErrors[path] || files[path] != m.files[path] {
+			m.environment.Logger.Error("ignoring signer credential", "error", message)
+		}
+	}
+	m.files, m.fileErrors = files, fileErrors
 }
 
 // replaceCredentials applies the files that have been read, and forgets those that files lacks. It does both in one
-// step, so that a key that moves to another file keeps its session.
+// step, so that a key that moves to another file keeps its session. It returns the error of each refused file.
 func (m *Multiplexer) replaceCredentials(
 	ctx context.Context, now time.Duration, files map[string]fileVersion, read map[string]Credential,
-) {
+) (fileErrors map[string]string) {
+	fileErrors = map[string]string{}
 	for path := range m.credentials {
 		if _, found := files[path]; !found {
 			delete(m.credentials, path)
@@ -80,7 +87,7 @@ func (m *Multiplexer) replaceCredentials(
 	}
 	for _, path := range slices.Sorted(maps.Keys(read)) {
 		if err := m.checkCredential(path, read[path]); err != nil {
-			m.environment.Logger.Error("ignoring signer credential", "error", err)
+			fileErrors[path] = err.Error()
 			continue
 		}
 		if m.credentials[path].PEM != read[path].PEM {
@@ -90,6 +97,7 @@ func (m *Multiplexer) replaceCredentials(
 		m.replaceLinks(ctx, now, path, read[path])
 	}
 	m.updateKeys(now)
+	return fileErrors
 }
 
 // checkCredential decides whether credential may replace that of path.

@@ -110,6 +110,10 @@ func (n *nodeConnection) admitFrame(
 ) (*protocol.ReplicaControl, error) {
 	key, found := (*n.keys.Load())[message.Key]
 	switch {
+	case message.Control != nil && message.Control.NeedsTrustRoot && n.mayReadTrustRoot(message.Key):
+		contents := n.home.GetRegistry()
+		root := contents.TrustRoots[contents.Keys[message.Key].ChainID].TrustRoot
+		return &protocol.ReplicaControl{TrustRoot: protocol.EncodeJSON(root)}, nil
 	case !found:
 		err := fmt.Errorf("this replica has no key with ID %v: check the key and the chain ID", message.Key)
 		if n.isAwaitingKey(message.Key) {
@@ -122,15 +126,21 @@ func (n *nodeConnection) admitFrame(
 		return &protocol.ReplicaControl{Error: err.Error()}, nil
 	case !n.isAuthorized(message.Key, key):
 		return nil, fmt.Errorf("%v is not authorized for the key with ID %v", n.connection.Remote, message.Key)
-	case message.Control != nil && message.Control.NeedsTrustRoot:
-		root := n.home.GetRegistry().TrustRoots[key.ChainID].TrustRoot
-		return &protocol.ReplicaControl{TrustRoot: protocol.EncodeJSON(root)}, nil
 	}
 	if !n.usedKeys[message.Key] {
 		n.usedKeys[message.Key] = true
 		n.recordStateChange(message.Key, "node %s connected", n.connection.Remote.Name)
 	}
 	return nil, nil
+}
+
+// mayReadTrustRoot also accepts a removed key, since a node asks with the first key of its credential for all of them.
+func (n *nodeConnection) mayReadTrustRoot(id protocol.KeyID) bool {
+	if key, found := (*n.keys.Load())[id]; found {
+		return n.isAuthorized(id, key)
+	}
+	key := n.home.GetRegistry().Keys[id]
+	return key.Removed && n.link.hasManyKeys && key.IsUsableBy(n.connection.Remote)
 }
 
 // isAuthorized is key.IsUsableBy, which searches the certificate's keys, once per key if the certificate names a chain.
