@@ -484,6 +484,7 @@ All entries, by component:
 | [Origins resent a backlog just before it committed](bugs/backlog-looks-overdue.md) | fixed |
 | [Submissions waited up to 30 s for an answer](bugs/submissions-without-deadline.md) | fixed |
 | [Each submission of a JSON-RPC array had its own deadline](bugs/array-restarts-deadline.md) | fixed |
+| [Waiting requests held the memory, and postponed the deadlines of others](bugs/waits-outside-rpc-limits.md) | fixed |
 | [A confirmed backup protected nothing](bugs/backup-without-effect.md) | fixed |
 | [A holder kept the only copy for up to 26 blocks, or until it expired](bugs/holder-keeps-only-copy.md) | fixed |
 | [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |

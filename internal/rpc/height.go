@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -115,7 +116,7 @@ func (s *Server) waitForPublication(call *jsonrpc.Call, height int64) error {
 	if height <= s.getLatestHeight() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(call, longPollTimeout)
+	ctx, cancel := context.WithDeadline(call, cmp.Or(call.AnswerDeadline, time.Now().Add(longPollTimeout)))
 	defer cancel()
 	if err := call.Wait(func() error { return s.waitForHeight(ctx, height) }); err != nil {
 		return jsonrpc.NewServerError("block %d is not stored yet: %v", height, err)

@@ -133,7 +133,7 @@ func (s *Server) handleHTTP(writer http.ResponseWriter, request *http.Request) {
 	case len(body) == 0:
 		s.writeMethodList(writer)
 	default:
-		answer, err := s.handleMessage(Call{Context: request.Context(), server: s}, memory, body)
+		answer, err := s.handleMessage(Call{Context: request.Context(), ReceivedAt: time.Now(), server: s}, memory, body)
 		if err != nil {
 			writeError(writer, nullID, err)
 			return

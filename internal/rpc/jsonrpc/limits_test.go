@@ -44,6 +44,30 @@ func TestSmallResultsOfOneBatchCountTogether(t *testing.T) {
 	require.EqualValues(t, testLimits.MaxBufferedBytes, server.bufferedBytes.Load())
 }
 
+func TestWaitingBatchReleasesMemoryThatOthersLack(t *testing.T) {
+	for _, isMemoryShort := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			limits := testLimits
+			limits.MaxBatchRequests = 10
+			server, pollCount := newTestServer(limits), 0
+			server.methods["large"] = NewMethod(func(*Call, struct{}) (string, error) {
+				return strings.Repeat("x", 2*smallMessageBytes), nil
+			})
+			server.methods["poll"] = NewMethod(func(*Call, struct{}) (int, error) {
+				if pollCount++; isMemoryShort {
+					require.Error(t, (&reservation{server: server}).grow(limits.MaxBufferedBytes))
+				}
+				time.Sleep(transferTimeout * 2 / 3)
+				return pollCount, nil
+			})
+			body := sendRequest(server, "/", `[{"id":1,"method":"large"}`+strings.Repeat(`,{"id":1,"method":"poll"}`, 9)+"]")
+			refusalCount := strings.Count(body.Body.String(), "has held its memory")
+			require.Equal(t, 9, pollCount+refusalCount)
+			require.Equal(t, map[bool]int{false: 0, true: 7}[isMemoryShort], refusalCount)
+		})
+	}
+}
+
 func TestHeaderLinesAreLimitedForEachRequest(t *testing.T) {
 	address := startListening(t, newTestServer(testLimits))
 	for _, headerCount := range []int{400, 400, 400, 5000} {

@@ -188,7 +188,6 @@ type reply struct {
 // Each request's Call is a copy of template.
 func (s *Server) handleMessage(template Call, memory *reservation, message []byte) (reply, error) {
 	var answer reply
-	template.ReceivedAt = time.Now()
 	requests, isBatch, err := s.parseMessage(template.Context, message)
 	if err != nil {
 		return answer, err
@@ -220,12 +219,20 @@ func (s *Server) executeRequests(template Call, memory *reservation, requests []
 		return index > 0 && index < len(requests) &&
 			s.methods[requests[index-1].Method].Timeout > 0 && s.methods[requests[index].Method].Timeout > 0
 	}
+	// A batch is a reply in transit: once another message lacks memory, it has a limited time left.
+	releaseDeadline, refusalCount := template.ReceivedAt.Add(transferTimeout), s.memoryRefusalCount.Load()
 	for index, current := range requests {
 		if index > 0 && !sharesDeadline(index) {
 			pipelined.Wait()
 			template.ReceivedAt = time.Now()
 		}
 		if len(current.ID) == 0 || bytes.Equal(current.ID, nullID) {
+			continue
+		}
+		if index > 0 && memory.size.Load() > smallMessageBytes && s.memoryRefusalCount.Load() != refusalCount &&
+			time.Now().After(releaseDeadline) {
+			responses[index].parts = encodeResponse(current.ID,
+				NewServerError("server is overloaded, and this batch has held its memory for over %v", transferTimeout))
 			continue
 		}
 		call := new(template)

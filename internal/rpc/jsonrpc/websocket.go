@@ -22,7 +22,7 @@ const (
 	pingInterval = 27 * time.Second
 	// silenceTimeout closes a connection that sends neither a request nor a pong.
 	silenceTimeout = 2*pingInterval + transferTimeout
-	// maxConcurrentCalls bounds the requests of one connection that wait for a commit. Further
+	// maxConcurrentCalls bounds the requests of one connection that wait for their turn or a commit. Further
 	// requests stay in the socket.
 	maxConcurrentCalls = 16
 )
@@ -152,31 +152,37 @@ func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Reque
 	})
 
 	callSlots := make(chan struct{}, maxConcurrentCalls)
+	// Messages run in order, because clients send unsubscribe and subscribe without waiting for the reply. They are read
+	// ahead, so that a method's Timeout includes that wait.
+	waitForPrevious := func() {}
 	for {
 		// No pong is read while all slots are taken, so the timeout starts afterwards.
 		callSlots <- struct{}{}
 		_ = extendDeadline("") // NextReader reports a closed socket.
 		_, reader, err := socket.NextReader()
 		if err != nil {
+			waitForPrevious()
 			return
 		}
 		memory := &reservation{server: s}
 		message, err := s.readWebSocketMessage(connection, reader, memory)
 		if err != nil {
 			memory.release()
+			waitForPrevious()
 			connection.CloseWithError(nullID, err)
 			return
 		}
-		// Messages run in order, because clients send unsubscribe and subscribe without waiting for the reply.
-		mayContinue := make(chan struct{})
+		receivedAt, waitForTurn, mayContinue := time.Now(), waitForPrevious, make(chan struct{})
+		waitForPrevious = func() { <-mayContinue }
 		startNextMessage := sync.OnceFunc(func() { close(mayContinue) })
 		connection.Go(func(ctx context.Context) {
 			defer startNextMessage()
 			defer func() { <-callSlots }()
 			defer memory.release()
 			defer connlimit.MarkBusy(ctx)()
+			waitForTurn()
 			answer, err := s.handleMessage(Call{
-				Context: ctx, Connection: connection, server: s, startNextMessage: startNextMessage,
+				Context: ctx, Connection: connection, ReceivedAt: receivedAt, server: s, startNextMessage: startNextMessage,
 			}, memory, message)
 			if err != nil {
 				answer.parts = encodeResponse(nullID, err)
@@ -188,7 +194,6 @@ func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Reque
 				action()
 			}
 		})
-		<-mayContinue
 	}
 }
 

@@ -68,3 +68,36 @@ func TestPingDoesNotShortenBlockedWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(event), `"result":7`)
 }
+
+func TestDeadlineOfWebSocketMessageIncludesWaitForEarlierOne(t *testing.T) {
+	server, released, arrivals := newTestServer(testLimits), make(chan struct{}), make(chan time.Time, 2)
+	server.methods["submit"] = NewMethod(func(call *Call, _ struct{}) (struct{}, error) {
+		arrivals <- call.ReceivedAt
+		return struct{}{}, call.WaitInOrder(func() error { <-released; return nil })
+	})
+	socket, response, err := websocket.DefaultDialer.Dial("ws://"+startListening(t, server)+"/websocket", nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	defer socket.Close()
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+
+	// The pong shows that the server has read both messages. The first is still waiting then.
+	var pongTime time.Time
+	socket.SetPongHandler(func(string) error {
+		assert.LessOrEqual(t, len(arrivals), 1, "messages run in order")
+		pongTime = time.Now()
+		release()
+		return nil
+	})
+	for range cap(arrivals) {
+		require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(`{"id":1,"method":"submit"}`)))
+	}
+	require.NoError(t, socket.WriteMessage(websocket.PingMessage, nil))
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(transferTimeout)))
+	for range cap(arrivals) {
+		_, _, err = socket.ReadMessage()
+		require.NoError(t, err)
+		require.False(t, (<-arrivals).After(pongTime))
+	}
+}
