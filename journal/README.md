@@ -267,7 +267,8 @@ All entries, by component:
 | [Three key holders signed both votes of a split slot](bugs/three-holders-reverse-split.md) | **partly open** |
 | [The upgrade retired a returned stock key that had not signed since](bugs/upgrade-retires-idle-key.md) | **partly open** |
 | [Ending a retirement made intact logs incomplete](bugs/interrupted-migration-loses-complete-logs.md) | **partly open** |
-| [Repeating an import of 0.4.0 completed lost logs](bugs/repeated-import-of-earlier-release.md) | **partly open** |
+| [Repeating an import of 0.4.0 completed lost logs](bugs/repeated-import-of-earlier-release.md) | fixed |
+| [An import without a history signed a reused chain ID](bugs/import-without-history.md) | fixed |
 | [Claim floors were never applied](bugs/027-claim-floors.md) | fixed |
 | [A second export retired nothing](bugs/028-second-export.md) | fixed |
 | [A resume went ahead without some nodes' votes](bugs/029-resume-unread-votes.md) | fixed |

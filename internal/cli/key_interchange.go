@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 )
 
 // namePlaceholder in a path stands for the name of each key or node.
@@ -24,7 +25,7 @@ type keyFiles struct {
 func newKeyImportCommand() *cobra.Command {
 	var spec admin.KeySpec
 	var files keyFiles
-	var withoutHistory bool
+	var withoutHistory, wasNeverReset bool
 	command := &cobra.Command{
 		Use:   "import NAME...",
 		Short: "Import keys, with their signing history, from another signer",
@@ -46,6 +47,7 @@ func newKeyImportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			imported.WasNeverReset = wasNeverReset
 			imports = append(imports, imported)
 		}
 		keys, err := cluster.ImportKeys(command.Context(), imports)
@@ -62,6 +64,8 @@ func newKeyImportCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&files.statePaths, "state-file", nil,
 		"state file; for Horcrux, repeat it for both files of every cosigner")
 	command.Flags().BoolVar(&withoutHistory, "no-history", false, "the history is unknown")
+	command.Flags().BoolVar(&wasNeverReset, "never-reset", false,
+		"with --no-history, state "+lease.NeverResetCondition)
 	command.MarkFlagsOneRequired("state-file", "no-history")
 	command.MarkFlagsMutuallyExclusive("state-file", "no-history")
 	return command

@@ -10,9 +10,11 @@
 
 **Cost:** A final file is refused if the chain has advanced past the root without the key. A new cluster takes that file.
 
-**Open:** If the upgrade follows the import before the key's nodes have passed the file's height, the root stays below the file for up to ten minutes.
+**Second fix:** If the upgrade followed the import before the key's nodes had passed the file's height, the root stayed below the file for up to ten minutes.
+A replica that starts now raises the floor to its log's mark, for an activated key that has logged no lease or has no floor. That costs one registry write at such a start.
+Logs that were lost before any replica ran 0.5.0, beside a node below the file, leave no evidence: the file is then [an outdated one](../limits/stock-lost-vote.md).
 
 **An attempt that was undone:** A file counted as final only if the key already had a claim floor, which an import by 0.4.0 lacks. `TestMockChain/FinalStateFileCompletesLostLogs` passed. But, by the code, a key from
 `--no-history` has no floor either, so it would lose the remedy that exists mainly for it. A floor at that import would separate the two. It was not tried, since a floor also restricts claims and a launch.
 
-**Test:** `signer/admin` `TestStateFileBelowTrustRootCompletesNoLogs`.
+**Tests:** `signer/admin` `TestStateFileBelowTrustRootCompletesNoLogs` and `TestRepeatedImportOfEarlierReleaseCompletesNoLogs`.

@@ -12,7 +12,8 @@ A review doubted that the listed limits were limits, and named a refusal for eac
 | A launch on lost logs (K12) | [Refused](../bugs/launch-on-lost-logs.md) |
 | A clone beside a reference RPC (K13) | [Deleted](../bugs/reference-rpc-resumes-clone.md) |
 | A recovery from an old backup (K15) | [Fixed](../bugs/recovery-from-older-backup.md) |
-| Old replicas return after a recovery (K14); a copy on 0.2.0 (K16); `--no-history` after a reset | Open: see below |
+| Old replicas return after a recovery (K14); a copy on 0.2.0 (K16); an outdated state file (K12) | Open: see below |
+| `--no-history` after a reset (K5, K10) | [Refused](../bugs/import-without-history.md) |
 
 ## Beside release 0.4.0
 
@@ -38,12 +39,15 @@ The attempt added `hasCompleteLogs` to the conditions of a claim. Eleven of the 
 - **K16 stays.** The copy on 0.2.0 asks nobody, and can start after the statement. Its claim and ours then meet as before. The two precommits are for one block, and CometBFT makes no evidence of them.
 - Each unattended restore would cost the key every block until an operator comes, on a chain that may jail it, or halt for lack of it.
 
-## Not refused: imports (K5, K10, K12)
+## Failed attempt: no resume for an imported key (K12)
 
-`key import --no-history` has no input from which to tell a reset chain, and an outdated state file equals a final one. The refusals would be to delete the flag, and to
-let no imported key resume. The first is the only safe import after a power loss of tmkms or Horcrux. The second is the only remedy for
-[lost logs](../bugs/final-state-file-after-lost-logs.md) that needs no other operator. Both were only reasoned.
-`test/known/reset_without_record.py` and `stock_reset_without_root.py` now show the import.
+An outdated state file equals a final one, so the only refusal is to let no imported key resume before it has had a lease. The attempt took a log with a mark, but without a lease, as incomplete.
+`test/known/stock_outdated_state_file.py` then refused the resume for 90 s even with the final file, and three of the lease's tests failed.
+
+A chain that needs a key halts when the key's signer stops, and no key claims on a halted chain. So every move of such a key from a key file, tmkms or Horcrux would halt its chain for good.
+The import is also the only remedy for [lost logs](../bugs/final-state-file-after-lost-logs.md) that needs no other operator. The attempt was dropped.
+
+The window is small: a file that lacks a committed precommit, or a vote that any node shows, is refused already.
 
 ## Open: a log that returns after an empty one (stock-2)
 

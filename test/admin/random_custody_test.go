@@ -43,7 +43,8 @@ func (r *randomRun) launchWithoutHistory(power int) {
 func (r *randomRun) addKeyWithoutHistory(cluster string) {
 	r.Export("HOME_FLAG", "--home="+cluster+"/admin")
 	r.Run(r.choose(importWithoutHistory+" $HOME_FLAG", `
-		haltsafe key import validator-before --format tmkms --key-file consensus.key --no-history --chain-id old $HOME_FLAG
+		haltsafe key import validator-before --format tmkms --key-file consensus.key --no-history --never-reset \
+			--chain-id old $HOME_FLAG
 		haltsafe key reuse validator=validator-before $HOME_FLAG --chain-id `+chainID+`
 		haltsafe signer backup --output "removed-$RANDOM.backup" $HOME_FLAG
 		haltsafe key remove validator-before --yes --backup "$(ls -t removed-*.backup | head -1)" $HOME_FLAG`))

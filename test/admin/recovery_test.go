@@ -16,7 +16,7 @@ const (
 	quorumPower          = 90
 	writeKeyFile         = "echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > consensus.key"
 	importWithoutHistory = "haltsafe key import validator --format tmkms --key-file consensus.key --no-history " +
-		"--chain-id " + chainID
+		"--never-reset --chain-id " + chainID
 )
 
 // launchWithImportedKey returns once the cluster "main", of one replica, signs with the key in consensus.key.

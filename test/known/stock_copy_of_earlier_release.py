@@ -14,7 +14,7 @@ def check_claims():
     for name, node in zip(("current", "former"), nodes):
         cluster = Cluster(name, "a", "2c8fdea" if name == "former" and not IS_CONTROL else "haltsafe")
         cluster.run_admin("key", "import", "validator", "--chain-id", CHAIN_ID, "--stock", "--format", "cometbft",
-                          "--key-file", key_owner.key_file, "--no-history")
+                          "--key-file", key_owner.key_file, "--no-history", *["--never-reset"] * (cluster.binary == "haltsafe"))
         cluster.attach_node(node)
     first.start(uses_signer=False)
     for node in nodes:

@@ -32,7 +32,7 @@ func (n *network) generateKey(name string) chain.PublicKey {
 // importFileKey imports the key file of the first node as "validator", without its history.
 func (n *network) importFileKey(directory string) chain.PublicKey {
 	return n.parseKey(n.Run("haltsafe key import validator --chain-id $CHAIN_ID --stock --format cometbft " +
-		"--key-file node0/config/priv_validator_key.json --no-history --home " + directory + "/admin"))
+		"--key-file node0/config/priv_validator_key.json --no-history --never-reset --home " + directory + "/admin"))
 }
 
 func (n *network) attachValidator(directory, replica, address, flags string) {

@@ -240,7 +240,7 @@ func migrateToStoppedCluster(n *mockNetwork) {
 
 func recoverToFileExporter(n *mockNetwork) {
 	n.startSigning()
-	n.Run(exportScript + "cluster/admin; " + importScript + " --home next/admin")
+	n.Run(exportScript + "cluster/admin; " + importScript + " --never-reset --home next/admin")
 	n.killCluster("next")
 	n.requireFailure(recoverBackScript+" validator", "exported to a file")
 	n.requireRetired("cluster")

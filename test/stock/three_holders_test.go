@@ -159,7 +159,7 @@ func TestThreeKeyHoldersGetNoNewKey(t *testing.T) {
 	for _, script := range []string{
 		"haltsafe key generate validator --home next/admin --chain-id $CHAIN_ID --stock",
 		"haltsafe key import validator --home next/admin --chain-id $CHAIN_ID --stock --format cometbft --no-history " +
-			"--key-file node0/config/priv_validator_key.json",
+			"--never-reset --key-file node0/config/priv_validator_key.json",
 		migrateScript,
 		"haltsafe signer grow --home single/admin --prepare single " + holders,
 	} {

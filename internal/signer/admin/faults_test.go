@@ -66,7 +66,9 @@ func listKeyCommands() map[string]func(c *testCluster) testCommand {
 		"import": func(c *testCluster) testCommand {
 			privateKey, err := keystore.NewPrivateKey(make([]byte, 32))
 			require.NoError(c.t, err)
-			imports := []KeyImport{{KeySpec: KeySpec{Name: "imported", ChainID: "demo-2"}, PrivateKey: privateKey}}
+			imports := []KeyImport{{
+				KeySpec: KeySpec{Name: "imported", ChainID: "demo-2"}, PrivateKey: privateKey, WasNeverReset: true,
+			}}
 			return testCommand{
 				run:       func(ctx context.Context, a *Admin) error { return getError(a.ImportKeys(ctx, imports)) },
 				isApplied: matchKey("imported", isGenerated),

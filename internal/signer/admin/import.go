@@ -19,6 +19,8 @@ type KeyImport struct {
 	PrivateKey keystore.PrivateKey
 	// Record is nil if the key's history is unknown.
 	Record *interchange.Record
+	// WasNeverReset states lease.NeverResetCondition, which a key without a Record needs if it is new to the cluster.
+	WasNeverReset bool
 	// source is the registry that the key was read from, or nil if the operator has supplied it.
 	source *registry.Registry
 	// export and transfer are the source's last record and lease of a stock key that migrates.
@@ -118,6 +120,10 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 				current.Cluster.Name, key.Name, key.ChainID)
 		case taken && owner != key.ID():
 			return nil, nil, fmt.Errorf("cluster %q already has another key called %q", current.Cluster.Name, key.Name)
+		case !found && imported.Record == nil && imported.source == nil && !imported.WasNeverReset:
+			return nil, nil, fmt.Errorf("nothing shows which heights key %q has signed under chain ID %q, so nothing was "+
+				"changed: import it with its last state file, or add --never-reset to state %s; a false statement allows "+
+				"double signatures, so join such a chain with a new key", key.Name, key.ChainID, lease.NeverResetCondition)
 		case !found || existing.Removed:
 			if err := checkStockKeyAllowed(current.Cluster, key); err != nil {
 				return nil, nil, err

@@ -62,3 +62,29 @@ func (s *server) dropStaleEntries(ctx context.Context) error {
 	}
 	return nil
 }
+
+// storeImportedMarks raises the claim floor of each stock key to the mark that it may have been imported with. Release
+// 0.4.0 kept that mark only in the logs, so after their loss the state file of the import would count as a later one.
+func (s *server) storeImportedMarks() {
+	contents := s.home.GetRegistry()
+	change := contents.NewChange()
+	for id, key := range contents.Keys {
+		floor, hasFloor := contents.ClaimFloors[id]
+		if !key.Stock || !key.Activated || key.Removed || floor.IsPending {
+			continue
+		}
+		status := (stockBackend{s}).GetKeyStatus(id)
+		if status == nil || status.HighWaterMark.Height == 0 || status.HasLoggedLease && hasFloor {
+			continue
+		}
+		if height := lease.NewClaimFloor(status.HighWaterMark.Height).Height; height > floor.Height {
+			change.ClaimFloors[id] = lease.ClaimFloor{Revision: floor.Revision, Height: height}
+		}
+	}
+	if len(change.ClaimFloors) == 0 {
+		return
+	}
+	if err := s.mergeUpdate(home.Update{Registry: change}); err != nil {
+		s.Logger.Error("cannot store the imported marks as claim floors", "error", err)
+	}
+}
