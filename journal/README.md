@@ -460,6 +460,7 @@ All entries, by component:
 | [One rate limit, and little admitted in a halt](decisions/one-rate-limit.md) | current |
 | [The pool on lanes](decisions/pool-on-lanes.md) | current |
 | [Resends by any holder](decisions/resends.md) | current |
+| [Twenty seeds of the record of clients](decisions/record-runs.md) | current |
 | [One stream and one log for each accepting node](decisions/streams.md) | partly superseded by [pool-on-lanes](decisions/pool-on-lanes.md) |
 | [Verifying 3,000 transaction signatures on every node](decisions/transaction-signatures.md) | current |
 | [From submission to commit](decisions/transaction-latency.md) | superseded by [pool-on-lanes](decisions/pool-on-lanes.md) |
@@ -495,6 +496,7 @@ All entries, by component:
 | [Pending transactions never committed after an upgrade](bugs/pending-transactions-at-upgrade.md) | fixed |
 | [A proposal took a transaction without its predecessor](bugs/proposal-skips-predecessor.md) | fixed |
 | [A transaction sent to two nodes reorders another client's transactions](bugs/shared-transaction-reorders.md) | fixed by [streams](decisions/streams.md) |
+| [A transaction with two origins let later ones pass their predecessors](bugs/shared-transaction-breaks-streams.md) | fixed |
 | [A restart of the origin reordered its backlog](bugs/takeover-reorders.md) | fixed by [streams](decisions/streams.md) |
 | [A holder confirmed backups that it could not keep](bugs/071-confirmed-backups.md) | code replaced by [pool-on-lanes](decisions/pool-on-lanes.md) |
 | [A second origin, and a chain's only node, lost transactions](bugs/072-second-origin-and-only-node.md) | code replaced by [pool-on-lanes](decisions/pool-on-lanes.md) |

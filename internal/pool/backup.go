@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -31,10 +32,11 @@ func computeOriginLabel(request *lane.BackupRequest) (label originLabel) {
 	return label
 }
 
-// backupRecord is another origin's transaction. transaction and hash never change.
+// backupRecord is another origin's transaction. transaction, hash and stream never change.
 type backupRecord struct {
 	transaction []byte
 	hash        chain.Hash
+	stream      []uint64
 	// No block up to height holds the transaction.
 	height int64
 	logKey streamlog.Key
@@ -61,6 +63,8 @@ type originBackup struct {
 	records   []*backupRecord
 	byHash    map[chain.Hash]*backupRecord
 	byteCount int
+	// stream has one random incarnation, which stands for the order of records in the pool.
+	stream []uint64
 	// The store has every pending record of incarnation up to lastKey. None below firstKey is pending.
 	incarnation       uint64
 	firstKey, lastKey streamlog.Key
@@ -113,7 +117,7 @@ func (s *backupStore) chargeBytes(label originLabel, byteCount int) {
 // getOrigin adds the origin if it is new.
 func (s *backupStore) getOrigin(label originLabel) *originBackup {
 	if s.origins[label] == nil {
-		s.origins[label] = &originBackup{byHash: map[chain.Hash]*backupRecord{}}
+		s.origins[label] = &originBackup{byHash: map[chain.Hash]*backupRecord{}, stream: []uint64{rand.Uint64()}}
 		s.chargeBytes(label, originOverheadBytes)
 	}
 	return s.origins[label]
@@ -121,7 +125,7 @@ func (s *backupStore) getOrigin(label originLabel) *originBackup {
 
 func (s *backupStore) addRecord(label originLabel, added *backupRecord) {
 	origin := s.origins[label]
-	added.addedAt, added.dueAt = s.clock, s.clock+restoreBlocks
+	added.addedAt, added.dueAt, added.stream = s.clock, s.clock+restoreBlocks, origin.stream
 	origin.records, origin.byHash[added.hash] = append(origin.records, added), added
 	s.chargeBytes(label, computeRecordBytes(added.transaction))
 }

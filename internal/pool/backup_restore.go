@@ -2,8 +2,6 @@ package pool
 
 import (
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
@@ -63,7 +61,7 @@ func (l *ledger) listMissingRecords(records []*backupRecord) (missing []*backupR
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range records {
-		if known := l.byHash.findItem(record.hash); known == nil || !known.isDelivered && known.local == nil {
+		if known := l.byHash.findItem(record.hash); known == nil || !known.isDelivered && !known.isSuspended() {
 			missing = append(missing, record)
 		}
 	}
@@ -71,8 +69,9 @@ func (l *ledger) listMissingRecords(records []*backupRecord) (missing []*backupR
 }
 
 // restoreRecords appends the records for which isRestorable is true. It ends at a missing one without an answer, since
-// the later ones would pass that. Each joins the streams that have all its predecessors. Its first check finds it if
-// it has committed since the answer, unless the node has skipped blocks.
+// the later ones would pass that. All records join one stream, since those of the lanes need not link them: a second
+// origin may have delivered any of them. A record's first check finds it if it has committed since the answer, unless
+// the node has skipped blocks.
 func (l *ledger) restoreRecords(
 	records []*backupRecord, isRestorable map[*backupRecord]bool, skippedHeight int64,
 ) (isComplete bool) {
@@ -81,7 +80,6 @@ func (l *ledger) restoreRecords(
 	if l.skippedHeight != skippedHeight {
 		return false
 	}
-	var streams []uint64
 	isHeld := false
 	for _, record := range records {
 		known := l.byHash.findItem(record.hash)
@@ -92,11 +90,8 @@ func (l *ledger) restoreRecords(
 		case known == nil && (!hasAnswer || l.isFull()):
 			return false
 		case known == nil:
-			if len(streams) == 0 {
-				streams = []uint64{rand.Uint64()}
-			}
 			known = l.addItem(record.transaction, record.hash)
-			known.acceptedHeight, known.streams, known.isHeld = record.height, streams, isHeld
+			known.acceptedHeight, known.isHeld = record.height, isHeld
 			known.addedAt -= restoreBlocks
 		}
 		if hasAnswer && !known.isDelivered {
@@ -109,22 +104,10 @@ func (l *ledger) restoreRecords(
 		}
 		l.hasOverdue = l.hasOverdue || l.isOverdue(known)
 		known.hasBackup, isHeld = known.isDelivered, isHeld || known.isHeld
-		streams = intersectStreams(streams, known.streams)
+		l.addStream(known, record.stream)
 	}
 	l.link.workSignal.Send()
 	return true
-}
-
-// intersectStreams returns later if the two have nothing in common, and earlier if later is empty.
-func intersectStreams(earlier, later []uint64) []uint64 {
-	if len(later) == 0 || isSameSlice(earlier, later) {
-		return earlier
-	}
-	common := slices.DeleteFunc(slices.Clone(later), func(stream uint64) bool { return !slices.Contains(earlier, stream) })
-	if len(common) == 0 || len(common) == len(later) {
-		return later
-	}
-	return common
 }
 
 func (n *noncePool) findObsoleteRecords(records []*backupRecord) (areObsolete []bool) {

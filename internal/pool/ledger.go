@@ -121,6 +121,7 @@ type ledger struct {
 	dropLog
 	backlog
 	resendState
+	streamLabels
 	// clock counts the blocks that the node has followed. No proposer may have had its transactions for the others.
 	clock int64
 	// skippedHeight is that of the last SkipTo.
@@ -130,6 +131,7 @@ type ledger struct {
 
 func newLedger(options Options, link *laneLink) *ledger {
 	l := &ledger{options: options, link: link, byHash: newItemIndex(), dropLog: newDropLog()}
+	l.overflowHeights, l.streamItems = map[uint64]int64{}, map[uint64][]*item{}
 	l.log = streamlog.New(options.FS, options.FS.PathJoin(options.DataDirectory, LogDirectoryName), &l.mutex)
 	return l
 }
@@ -291,7 +293,8 @@ func (l *ledger) finishBlock(state *chain.State, isCurrent bool) {
 		}
 		return pending.isRemoved
 	})
-	l.localItems = slices.DeleteFunc(l.localItems, func(pending *item) bool { return pending.isRemoved })
+	l.localItems = slices.DeleteFunc(l.localItems, isRemoved)
+	l.compactStreams()
 	l.advanceLog(isCurrent)
 	l.logDrops()
 	l.link.handleCommit(lane.Commit{

@@ -151,7 +151,7 @@ func (s *streamPool) findOverdueStreams() (overdue []uint64) {
 // other stream, to the argument too, so every prefix of the result keeps the order of each origin.
 func (s *streamPool) listPassedItems(streams map[uint64]bool) (passed []*item) {
 	end := slices.IndexFunc(s.items, func(next *item) bool {
-		return !next.isHeld && !s.exceedsLimits(next) && s.isAwaited(next)
+		return (!next.isHeld || !next.isDelivered) && !s.exceedsLimits(next) && s.isAwaited(next)
 	})
 	if end < 0 {
 		end = len(s.items)
@@ -163,11 +163,12 @@ func (s *streamPool) listPassedItems(streams map[uint64]bool) (passed []*item) {
 			continue
 		}
 		isTruncated := len(next.streams) == maxStreamCount
-		if needsAll || isTruncated && len(passed) > 0 ||
+		if needsAll || isTruncated && len(passed) > 0 || next.local != nil && streams[localStream] ||
 			slices.ContainsFunc(next.streams, func(stream uint64) bool { return streams[stream] }) {
 			for _, stream := range next.streams {
 				streams[stream] = true
 			}
+			streams[localStream] = streams[localStream] || next.local != nil
 			passed, needsAll = append(passed, next), needsAll || isTruncated
 		}
 	}

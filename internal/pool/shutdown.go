@@ -83,6 +83,11 @@ func (l *ledger) loadPeerRecords() ([]streamlog.Record, error) {
 func (l *ledger) addPeerItems(records []streamlog.Record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if len(records) > 0 { // The records lack the predecessors that this node has accepted too.
+		for _, local := range l.localItems {
+			l.addStream(local, unbatchedStream)
+		}
+	}
 	for _, record := range records {
 		hash := chain.Hash(sha256.Sum256(record.Transaction))
 		if record.Height < l.height {
@@ -95,7 +100,8 @@ func (l *ledger) addPeerItems(records []streamlog.Record) {
 		}
 		if l.byHash.findItem(hash) == nil {
 			added := l.addItem(record.Transaction, hash)
-			added.wasSaved, added.streams, added.acceptedHeight = true, unbatchedStream, record.Height
+			added.wasSaved, added.acceptedHeight = true, record.Height
+			l.addStream(added, unbatchedStream)
 		}
 	}
 }

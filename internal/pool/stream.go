@@ -66,7 +66,6 @@ type streamPool struct {
 	receiveMutex sync.Mutex
 	receiver     *stream.Receiver[receivedEntry]
 	checkState
-	streamLabels
 	maxBlockGas int64
 	// maxBlockCount is the number of transactions that a block can have, and requestBytes the limit of the last reapItems.
 	maxBlockCount, requestBytes int
@@ -91,7 +90,7 @@ func newStreamPool(items *ledger) *streamPool {
 	return &streamPool{
 		ledger: items, receiver: stream.NewReceiver[receivedEntry](receiverLimits),
 		propagationTimeout: defaultPropagationTimeout, requestBytes: math.MaxInt, evictionHeights: map[uint64]int64{},
-		hasStaleChecks: true, streamLabels: streamLabels{overflowHeights: map[uint64]int64{}},
+		hasStaleChecks: true,
 	}
 }
 

@@ -137,6 +137,9 @@ func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (h
 	}
 	if isRetry && result.Response.IsOK() {
 		next = s.moveToEnd(next)
+		for _, stream := range next.streams {
+			s.streamItems[stream] = append(s.streamItems[stream], next)
+		}
 	} else if !isRetry && result.Response.IsErr() && next.local == nil {
 		s.refused = append(s.refused, &refusal{item: next, validCount: s.validCount})
 	}

@@ -31,6 +31,27 @@ type streamLabels struct {
 	sourceStreams, joinedStreams []uint64
 	// overflowHeights has the streams that hold an item which had no room to list them.
 	overflowHeights map[uint64]int64
+	// streamItems has the items of each stream in its order. That is not the order of the pool if another stream has
+	// brought one of them earlier.
+	streamItems map[uint64][]*item
+}
+
+func isRemoved(pending *item) bool { return pending.isRemoved }
+
+// compactStreams follows the removals of a block.
+func (l *streamLabels) compactStreams() {
+	for stream, items := range l.streamItems {
+		if l.streamItems[stream] = slices.DeleteFunc(items, isRemoved); len(l.streamItems[stream]) == 0 {
+			delete(l.streamItems, stream)
+		}
+	}
+}
+
+func (l *ledger) listStreamItems(stream uint64) []*item {
+	if stream == localStream {
+		return l.localItems
+	}
+	return l.streamItems[stream]
 }
 
 func isSameSlice(first, second []uint64) bool {
@@ -38,19 +59,22 @@ func isSameSlice(first, second []uint64) bool {
 }
 
 // addStream takes a slice of one incarnation, which items share.
-func (s *streamPool) addStream(target *item, incarnation []uint64) {
+func (l *ledger) addStream(target *item, incarnation []uint64) {
 	switch {
 	case target.streams == nil:
 		target.streams = incarnation
 	case slices.Contains(target.streams, incarnation[0]):
+		return
 	case len(target.streams) == maxStreamCount:
-		s.overflowHeights[incarnation[0]] = s.height
+		l.overflowHeights[incarnation[0]] = l.height
+		return
 	default:
-		if !isSameSlice(target.streams, s.sourceStreams) || s.joinedStreams[len(target.streams)] != incarnation[0] {
-			s.sourceStreams, s.joinedStreams = target.streams, slices.Concat(target.streams, incarnation)
+		if !isSameSlice(target.streams, l.sourceStreams) || l.joinedStreams[len(target.streams)] != incarnation[0] {
+			l.sourceStreams, l.joinedStreams = target.streams, slices.Concat(target.streams, incarnation)
 		}
-		target.streams = s.joinedStreams
+		target.streams = l.joinedStreams
 	}
+	l.streamItems[incarnation[0]] = append(l.streamItems[incarnation[0]], target)
 }
 
 // listPositions yields each stream in which the item has a position. A known stream replaces the unknown one.
@@ -80,17 +104,35 @@ func (i *item) getShareStream() uint64 {
 	return unbatchedStream[0]
 }
 
-// streamShares limits the streams that start with an omitted item, for one block. A stream ends at the first item that
+// streamShares limits the streams that start with an omitted item, for one block. A stream ends at its first item that
 // is held back. An item with several positions is held back only if none of them has room. A nil value holds nothing.
 type streamShares struct {
+	pool *ledger
 	// remainingCosts has the limited streams.
 	remainingCosts map[uint64]float64
-	isEnded        map[uint64]bool
-	// overflowHeights is that of the pool. All those streams end with an item that cannot list all of its own.
-	overflowHeights map[uint64]int64
+	// No item of a stream before its cursor is valid and held back. isNext is set for those that have been at a cursor.
+	cursors map[uint64]int
+	isNext  map[*item]bool
+	// All streams of pool.overflowHeights end with an item that cannot list all of its own.
 	isOverflowEnded bool
 	// isTurn is set if one item may take the whole request.
 	isTurn bool
+}
+
+// advanceCursor reports whether no valid predecessor of next in stream is held back.
+func (s *streamShares) advanceCursor(stream uint64, next *item) bool {
+	items, cursor := s.pool.listStreamItems(stream), s.cursors[stream]
+	for cursor < len(items) && items[cursor] != next &&
+		(!items[cursor].isHeld || items[cursor].isRemoved || items[cursor].refusalCount > 0) {
+		cursor++
+	}
+	if s.cursors[stream] = cursor; cursor == len(items) {
+		return false
+	}
+	if items[cursor] != next {
+		s.isNext[items[cursor]] = true
+	}
+	return items[cursor] == next
 }
 
 func (s *streamShares) hasRoom(next *item, cost float64) bool {
@@ -99,24 +141,19 @@ func (s *streamShares) hasRoom(next *item, cost float64) bool {
 	}
 	for stream := range next.listPositions {
 		remaining, isLimited := s.remainingCosts[stream]
-		_, isOverflow := s.overflowHeights[stream]
-		if !s.isEnded[stream] && (!isOverflow || !s.isOverflowEnded) && (!isLimited || cost <= max(remaining, 0)) {
+		_, isOverflow := s.pool.overflowHeights[stream]
+		if s.advanceCursor(stream, next) && (!isOverflow || !s.isOverflowEnded) &&
+			(!isLimited || cost <= max(remaining, 0)) {
 			return true
 		}
 	}
 	return false
 }
 
-// holdItem ends all streams of held, unless the application has refused it.
+// holdItem ends all streams of held at its positions, unless the application has refused it.
 func (s *streamShares) holdItem(held *item) {
-	if held.isHeld = true; held.refusalCount > 0 {
-		return
-	}
-	for _, stream := range held.streams {
-		s.isEnded[stream] = true
-	}
-	s.isEnded[localStream] = s.isEnded[localStream] || held.local != nil
-	s.isOverflowEnded = s.isOverflowEnded || len(held.streams) == maxStreamCount
+	held.isHeld = true
+	s.isOverflowEnded = s.isOverflowEnded || held.refusalCount == 0 && len(held.streams) == maxStreamCount
 }
 
 // computeCost returns the largest part that pending takes of any limit of a request: bytes, gas, or count. The count
@@ -155,12 +192,12 @@ func (s *streamPool) holdItems() {
 // applyShares returns the cost of the omitted items that it does not hold back.
 func (s *streamPool) applyShares() (omittedCost float64) {
 	s.hasHeldPeerItem = false
+	for _, pending := range s.items { // An item is no predecessor in this block until the scan has taken it.
+		pending.isHeld = s.shares != nil
+	}
 	var lastHeld *item
 	for _, pending := range s.items {
-		if pending.isHeld = false; s.shares == nil {
-			continue
-		}
-		if pending.isHeld = pending.hasSamePositions(lastHeld); pending.isHeld {
+		if s.shares == nil || pending.hasSamePositions(lastHeld) && !s.shares.isNext[pending] {
 			continue
 		}
 		cost := s.computeCost(pending)
@@ -171,6 +208,7 @@ func (s *streamPool) applyShares() (omittedCost float64) {
 			}
 			continue
 		}
+		pending.isHeld, lastHeld = false, nil
 		for stream := range pending.listPositions {
 			if remaining, isLimited := s.shares.remainingCosts[stream]; isLimited {
 				s.shares.remainingCosts[stream] = remaining - cost
@@ -217,7 +255,7 @@ func (s *streamPool) computeShare() (share, omittedPart float64) {
 // with their joint shares.
 func (s *streamPool) limitStreams(share float64) *streamShares {
 	shares := &streamShares{
-		remainingCosts: map[uint64]float64{}, isEnded: map[uint64]bool{}, overflowHeights: s.overflowHeights,
+		pool: s.ledger, remainingCosts: map[uint64]float64{}, cursors: map[uint64]int{}, isNext: map[*item]bool{},
 	}
 	heads, headCount := map[uint64]*item{}, 0
 	var oversized []*item
