@@ -70,13 +70,7 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit,
 		TransactionHashes: current.transactionHashes,
 	}
-	blockAge := p.config.Now().Sub(current.block.Header.Time)
-	lookaheadContext, cancel := context.WithTimeout(ctx, min(max(blockAge, minLookaheadTimeout), maxLookaheadTimeout))
-	defer cancel()
-	for lookaheadContext.Err() == nil && !p.isFetched(height+1) {
-		p.refillPipeline(ctx, state, height+1)
-	}
-	if next, _ := p.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
+	if next := p.waitForSuccessor(ctx, state, current); next != nil {
 		decision.CatchingUp, decision.NextHeader = true, &next.block.Header
 		if execution.CheckResultCodes(current.resultCodes, &next.block.Header) {
 			decision.CertifiedCodes = current.resultCodes
@@ -100,6 +94,21 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// waitForSuccessor returns the block after current, which follows state, or nil if it is unannounced or late.
+func (p *blockPipeline) waitForSuccessor(ctx context.Context, state *chain.State, current *fetchedBlock) *fetchedBlock {
+	height, blockAge := state.Height+2, p.config.Now().Sub(current.block.Header.Time)
+	if !p.isFetched(height) && p.peers.getMaxHeight() < height {
+		return nil
+	}
+	lookaheadContext, cancel := context.WithTimeout(ctx, min(max(blockAge, minLookaheadTimeout), maxLookaheadTimeout))
+	defer cancel()
+	for lookaheadContext.Err() == nil && !p.isFetched(height) {
+		p.refillPipeline(ctx, state, height)
+	}
+	next, _ := p.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height)
+	return next
 }
 
 func (p *blockPipeline) cancelFetches(maxHeight int64) {
@@ -139,12 +148,16 @@ func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
 			freeCount--
 		}
 	}
+	lead := p.computeRequestLead(state)
 	for height := state.Height + 1; height <= min(state.Height+int64(depth), p.config.HaltHeight); height++ {
 		isAllowed := freeCount > 0 || height <= state.Height+2
-		if isAllowed && p.fetches[height] == nil && p.peers.countPeers(hasBlock(height)) > 0 {
+		if !isAllowed || p.fetches[height] != nil {
+			continue
+		}
+		if sources := p.peers.selectSources(height, lead); p.peers.countPeers(sources) > 0 {
 			freeCount--
 			p.fetches[height] = startFuture(ctx, func(ctx context.Context) (*fetchedBlock, error) {
-				return p.fetchBlockOrHint(ctx, height, followsLanes)
+				return p.fetchBlockOrHint(ctx, sources, height, followsLanes)
 			})
 		}
 	}

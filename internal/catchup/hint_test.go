@@ -106,7 +106,7 @@ func TestRejectPeerThatSendsUnrequestedHint(t *testing.T) {
 	p2ptest.Start(t, hosts...)
 	require.Eventually(t, func() bool { return syncer.peers.hasPeer(isAnyPeer) }, p2ptest.Timeout, time.Millisecond)
 	syncer.SetPeerHeight(hosts[1].ID(), 1)
-	_, err := syncer.fetchBlockOrHint(t.Context(), 1, false)
+	_, err := syncer.fetchBlockOrHint(t.Context(), hasBlock(1), 1, false)
 	require.ErrorContains(t, err, "block has 0 bytes")
 	require.EqualValues(t, 1, syncer.client.lastID, "requests")
 }

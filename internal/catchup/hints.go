@@ -30,9 +30,11 @@ func (s *Syncer) acceptsHint(peer p2p.ID, height int64, followsLanes bool) bool 
 }
 
 // fetchBlockOrHint downloads a block that it cannot assemble.
-func (s *Syncer) fetchBlockOrHint(ctx context.Context, height int64, followsLanes bool) (*fetchedBlock, error) {
+func (s *Syncer) fetchBlockOrHint(
+	ctx context.Context, sources peerFilter, height int64, followsLanes bool,
+) (*fetchedBlock, error) {
 	mayHint := map[p2p.ID]bool{}
-	answer, err := s.requestBlock(ctx, hasBlock(height), height, func(peer p2p.ID) bool {
+	answer, err := s.requestBlock(ctx, sources, height, func(peer p2p.ID) bool {
 		mayHint[peer] = s.acceptsHint(peer, height, followsLanes)
 		return mayHint[peer]
 	})

@@ -49,6 +49,8 @@ type peerStatus struct {
 	// latency is what the last delivery, or an overdue one, has shown at latencyTime.
 	latency     time.Duration
 	latencyTime time.Time
+	// minLatency is that of the fastest response, or zero. Unlike the connection's round trip, it includes any proxy's.
+	minLatency time.Duration
 }
 
 // recordResponse keeps the timeouts of a slow link, whose next request would otherwise expire again.
@@ -56,6 +58,7 @@ func (s *peerStatus) recordResponse(response *catchuppb.Response, latency time.D
 	s.base, s.isInitialized = response.Base, !response.LacksApplicationState
 	s.height = max(s.height, response.Height)
 	s.headTime = time.Unix(0, response.HeadTime)
+	s.minLatency = min(latency, cmp.Or(s.minLatency, latency))
 	if !isDelivery(response) {
 		return
 	}

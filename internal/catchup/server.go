@@ -29,17 +29,21 @@ const (
 type server struct {
 	config Config
 	queue  chan queuedRequest
-	// leases and budget belong to the serving goroutine.
-	leases leaseTable
-	budget budget
+	// leases, budget and deferred belong to the serving goroutine.
+	leases   leaseTable
+	budget   budget
+	deferred []queuedRequest
 
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// queuedCounts and totalCount include the deferred requests.
 	queuedCounts map[p2p.ID]int
+	totalCount   int
 }
 
 type queuedRequest struct {
-	peer    p2p.ID
-	request *catchuppb.Request
+	peer        p2p.ID
+	request     *catchuppb.Request
+	arrivalTime time.Time
 }
 
 func newServer(config Config) *server {
@@ -59,38 +63,57 @@ func (s *server) handleRequest(from p2p.ID, payload []byte) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queuedCounts[from] == maxQueuedRequestsPerPeer || len(s.queue) == maxQueuedRequests {
+	if s.queuedCounts[from] == maxQueuedRequestsPerPeer || s.totalCount == maxQueuedRequests {
 		refusal := fmt.Sprintf("busy: limits are %d queued requests per peer and %d in all", maxQueuedRequestsPerPeer,
 			maxQueuedRequests)
 		s.sendResponse(from, request, &catchuppb.Response{Refusal: refusal})
 		return nil
 	}
 	s.queuedCounts[from]++
-	s.queue <- queuedRequest{from, request}
+	s.totalCount++
+	s.queue <- queuedRequest{from, request, time.Now()}
 	return nil
 }
 
 func (s *server) serveRequests(ctx context.Context) error {
 	ticker := time.NewTicker(offerLeaseDuration)
 	defer ticker.Stop()
+	var deferralPoll <-chan time.Time
 	for {
 		s.applyLeases()
+		if deferralPoll == nil && len(s.deferred) > 0 {
+			deferralPoll = time.After(deferralPollInterval)
+		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return ctx.Err()
-		case queued := <-s.queue:
-			s.mutex.Lock()
-			s.queuedCounts[queued.peer]--
-			if s.queuedCounts[queued.peer] == 0 {
-				delete(s.queuedCounts, queued.peer)
+		case <-deferralPoll:
+			deferralPoll = nil
+			for _, queued := range s.takeDueRequests() {
+				s.serveRequest(ctx, queued)
 			}
-			s.mutex.Unlock()
-			response := s.answerWithinBudget(ctx, queued.request)
-			s.leases.recordExchange(time.Now(), queued.peer, queued.request, response)
-			s.sendResponse(queued.peer, queued.request, response)
+		case queued := <-s.queue:
+			if s.isEarly(queued) {
+				s.deferred = append(s.deferred, queued)
+			} else {
+				s.serveRequest(ctx, queued)
+			}
 		}
 	}
+}
+
+func (s *server) serveRequest(ctx context.Context, queued queuedRequest) {
+	s.mutex.Lock()
+	s.totalCount--
+	s.queuedCounts[queued.peer]--
+	if s.queuedCounts[queued.peer] == 0 {
+		delete(s.queuedCounts, queued.peer)
+	}
+	s.mutex.Unlock()
+	response := s.answerWithinBudget(ctx, queued.request)
+	s.leases.recordExchange(time.Now(), queued.peer, queued.request, response)
+	s.sendResponse(queued.peer, queued.request, response)
 }
 
 func (s *server) sendResponse(to p2p.ID, request *catchuppb.Request, response *catchuppb.Response) {
