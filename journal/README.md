@@ -396,6 +396,7 @@ All entries, by component:
 | [A block commits 5 s after the signers lose power](bugs/silent-signer-opens-gate.md) | fixed |
 | [At a halt height, node status lists running validators as missing](bugs/stopped-nodes-look-missing.md) | fixed |
 | [An upgrade replaced the vote extensions of its block, and halted the chain](bugs/extensions-of-an-upgrade-block.md) | fixed |
+| [A follower that took over the keys lacked the last vote extensions](bugs/follower-lacks-extensions.md) | fixed |
 | [Large vote extensions cost a node with many keys half of its blocks](bugs/extensions-of-many-keys.md) | fixed |
 | [A standby's bad vote extension displaced its primary's](bugs/standby-extension-displaces-primary.md) | fixed |
 | [Resumption took 40 s after applications had hung for ten minutes](bugs/late-resumption-after-hung-applications.md) | fixed |
@@ -562,6 +563,7 @@ All entries, by component:
 | [Block store: an append-only log, not a database](decisions/block-store.md) | current |
 | [Catch-up in parts](decisions/catch-up-in-parts.md) | current |
 | [A distant node that had left the lanes never caught up](bugs/distant-node-stays-behind.md) | fixed |
+| [A catch-up never ended if a round trip took a block interval](bugs/catch-up-stays-a-round-trip-behind.md) | fixed |
 | [Catch-up](decisions/catch-up.md) | partly superseded by [sync-availability](decisions/sync-availability.md) |
 | [Large states: pages, shards and a manifest](decisions/large-state.md) | current |
 | [Starting a node](decisions/node-start.md) | current |

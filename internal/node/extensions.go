@@ -123,12 +123,10 @@ func selectExtensionSource(extender execution.VoteExtender, stored *store.Extens
 }
 
 // collectExtensions runs before the application executes a decided block, which ends its calls for that height. It
-// stores the result, so that a crash of every node loses no extension.
+// stores the result, so that a crash of every node loses no extension. A node without keys does too, since it
+// needs a restart to take over those of a lost one.
 func (n *node) collectExtensions(ctx context.Context, extender execution.VoteExtender, commit *chain.VoteGroup) error {
 	n.network.SetExtensionRound(commit)
-	if len(n.listKeys()) == 0 {
-		return nil
-	}
 	validators, stored := extender.State.Validators, n.lastExtensions.Load()
 	source := selectExtensionSource(extender, stored)
 	if stored.Accepted.Height == commit.Height {
