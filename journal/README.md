@@ -700,6 +700,7 @@ All entries, by component:
 |---|---|
 | [Three violations in the record of clients without a confirmed cause (open)](bugs/unrepeated-record-violations.md) | **open** |
 | [The upgrade test's set-up fails when 0.1.0 falls behind](bugs/upgrade-test-on-starved-host.md) | **open** |
+| [The signal for a profile ended a process that was starting](bugs/profile-signal-ends-child.md) | fixed |
 | [A halt test failed for lack of status samples](bugs/halt-without-status-samples.md) | fixed |
 | [partition-settled could have a block in flight](bugs/settled-partition-has-block-in-flight.md) | fixed |
 | [A snapshot test stalled its own chain](bugs/snapshot-test-rejects-polka.md) | fixed |

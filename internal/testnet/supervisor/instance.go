@@ -1,15 +1,18 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Instance is one run of a command.
@@ -40,10 +43,23 @@ func (c Command) startChildProcess(logFile *os.File) (Instance, error) {
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, c.Files
 	// The child dies with the supervisor, and its own process group keeps the terminal's signals from it.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	if err := command.Start(); err != nil {
+	if err := startWithBlockedUserSignals(command); err != nil {
 		return nil, fmt.Errorf("start %s %v: %w", c.Executable, c.Arguments, err)
 	}
 	return &childProcess{command: command}, nil
+}
+
+// startWithBlockedUserSignals keeps SIGUSR1 and SIGUSR2 pending until the child handles them. They would otherwise end
+// a child that is still starting. The child inherits the mask of this thread.
+func startWithBlockedUserSignals(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var blocked, previous unix.Sigset_t
+	blocked.Val[0] = 1<<(unix.SIGUSR1-1) | 1<<(unix.SIGUSR2-1)
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous); err != nil {
+		return err
+	}
+	return errors.Join(command.Start(), unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil))
 }
 
 func (c *childProcess) Wait() error {

@@ -62,3 +62,11 @@ func TestOwnExitIsReportedAndFollowedByRestart(t *testing.T) {
 	require.NoError(t, process.ResumeRestarts())
 	require.Equal(t, StateRunning, process.GetStatus().State)
 }
+
+func TestProfileSignalsDoNotEndProcessWithoutHandler(t *testing.T) {
+	process, exits := startSleepingProcess(t)
+	for _, signal := range []syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGTERM} {
+		process.Signal(signal)
+	}
+	require.ErrorContains(t, <-exits, "terminated")
+}
