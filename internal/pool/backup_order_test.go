@@ -1,10 +1,10 @@
 package pool
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +42,30 @@ func TestHeldTransactionPassesNoPredecessorAtItsSecondOrigin(t *testing.T) {
 	require.Equal(t, []string{"shared", "last"}, node.proposeBlock(500, node))
 }
 
+// No batch brings the second transaction, so the origin's blocks would carry it.
+func TestResendOfAnUnbatchedTransactionIncludesItsPredecessor(t *testing.T) {
+	origin, _ := openPlainNode(t)
+	origin.acceptAll("first")
+	for range 4 * minResendBlocks { // The timeout of the first one grows.
+		origin.commitAndResend()
+	}
+	origin.submitAll("second")
+	origin.takeEntries()
+	require.Equal(t, []string{"first", "second"}, listEntryTexts(origin.waitForResend(sharedBlocks+minResendBlocks)))
+}
+
+func TestSnapshotEndsThePositionOfASharedTransactionAtItsOtherOrigin(t *testing.T) {
+	node, _ := openPlainNode(t)
+	node.deliverStream("other", "shared")
+	node.acceptAll("own")
+	require.ErrorIs(t, node.submitText("shared").Err, ErrDuplicate)
+	node.getBlocks().AddBlock(1)
+	node.SkipTo(newState(1))
+	node.runWork()
+	node.echoEntries()
+	node.requireReap("own", "shared")
+}
+
 // crashSchedule is a network whose nodes crash and lose entries, but keep their disks.
 type crashSchedule struct {
 	t        *testing.T
@@ -60,7 +84,7 @@ func (s *crashSchedule) submitText(index int, text string) {
 	if slices.Contains(s.origins[text], index) {
 		return
 	}
-	if err := node.submitText(text).Err; err != nil && !errors.Is(err, ErrDuplicate) {
+	if !node.submitText(text).IsPending() {
 		return
 	}
 	node.ledger.mutex.Lock()
@@ -71,18 +95,30 @@ func (s *crashSchedule) submitText(index int, text string) {
 	s.accepted[index], s.origins[text] = append(s.accepted[index], text), append(s.origins[text], index)
 }
 
+// isAwaited is false for a text that applications can refuse, since that delays nothing.
+func (s *crashSchedule) isAwaited(text string) bool {
+	return !s.isCommitted[text] && !strings.HasPrefix(text, "refusable")
+}
+
 // commitBlock fails if a transaction passes a predecessor at each of its origins. The earlier position of a shared
-// transaction counts.
-func (s *crashSchedule) commitBlock(proposer *testNode, maxBytes int64) {
-	for _, text := range proposer.proposeBlock(maxBytes, s.nodes...) {
+// transaction counts. skippingNode, unless nil, gets the block in a snapshot.
+func (s *crashSchedule) commitBlock(proposer *testNode, maxBytes int64, skippingNode *testNode) {
+	block := proposer.reapTexts(maxBytes)
+	for _, text := range block {
 		require.False(s.t, s.isCommitted[text], "%q commits twice", text)
 		require.True(s.t, slices.ContainsFunc(s.origins[text], func(origin int) bool {
 			earlier := s.accepted[origin][:slices.Index(s.accepted[origin], text)]
-			return !slices.ContainsFunc(earlier, func(other string) bool { return !s.isCommitted[other] })
+			return !slices.ContainsFunc(earlier, s.isAwaited)
 		}), "%q passes a predecessor at each of the origins %v", text, s.origins[text])
 		s.isCommitted[text] = true
 	}
 	for _, node := range s.nodes {
+		if height := node.state.Load().Height + 1; node == skippingNode {
+			node.getBlocks().AddBlock(int(height), block...)
+			node.SkipTo(newState(height))
+		} else {
+			node.commitBlock(block...)
+		}
 		require.NoError(s.t, node.resumeSuspended())
 	}
 }
@@ -90,6 +126,11 @@ func (s *crashSchedule) commitBlock(proposer *testNode, maxBytes int64) {
 func (s *crashSchedule) runStep(step int) {
 	index := s.random.IntN(len(s.nodes))
 	switch node, choice := s.nodes[index], s.random.IntN(100); {
+	case choice < 2:
+		prefix := []string{"refusable", "none"}[s.random.IntN(2)]
+		node.options.Application.(*plainApplication).refusedPrefix.Store(prefix)
+	case choice < 7:
+		s.submitText(index, fmt.Sprint("refusable", step))
 	case choice < 25:
 		s.submitText(index, fmt.Sprint(step))
 	case choice < 35:
@@ -109,10 +150,16 @@ func (s *crashSchedule) runStep(step int) {
 		s.nodes[index], s.inFlight[index] = node.restartAfterPowerLoss(), nil
 	case choice < 63:
 		s.holders[index] = (index + 1 + s.random.IntN(len(s.nodes)-1)) % len(s.nodes)
+	case choice < 64:
+		node.useLanes(func(lanes *testLanes) {
+			lanes.sealed = append(lanes.sealed, lanes.origin.Reseal(incarnationCount.Add(1), lanes.height)...)
+		})
+	case choice < 65:
+		s.commitBlock(s.nodes[(index+1)%len(s.nodes)], 10, node)
 	case choice < 80:
 		node.runWork()
 	default:
-		s.commitBlock(node, int64(1+s.random.IntN(30)))
+		s.commitBlock(node, int64(1+s.random.IntN(30)), nil)
 	}
 	s.sendEntries(s.nodes[index])
 }
@@ -126,7 +173,7 @@ func (s *crashSchedule) sendEntries(sender *testNode) {
 
 // commitRemainder runs without faults until every accepted transaction has committed.
 func (s *crashSchedule) commitRemainder() {
-	for blockCount := 0; len(s.isCommitted) < len(s.origins); blockCount++ {
+	for blockCount := 0; slices.ContainsFunc(slices.Concat(s.accepted...), s.isAwaited); blockCount++ {
 		require.Less(s.t, blockCount, lifetimeBlocks/2)
 		for index, node := range s.nodes {
 			node.deliverEntries(s.inFlight[index]...)
@@ -134,7 +181,7 @@ func (s *crashSchedule) commitRemainder() {
 			node.runWork()
 			s.sendEntries(node)
 		}
-		s.commitBlock(s.nodes[blockCount%len(s.nodes)], 100)
+		s.commitBlock(s.nodes[blockCount%len(s.nodes)], 100, nil)
 	}
 }
 
@@ -156,7 +203,7 @@ func TestRandomCrashesAndSharedTransactionsKeepTheOrderOfEachOrigin(t *testing.T
 					s.runStep(step)
 				}
 				s.commitRemainder()
-				require.Greater(t, len(s.isCommitted), 50)
+				require.Greater(t, len(s.isCommitted), 40)
 			})
 		})
 	}

@@ -245,13 +245,15 @@ func (s *streamPool) markPassed(committed []*item) {
 func (s *streamPool) skipBlocks(state *chain.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	clear(s.streamItems) // A local item would seem to have no predecessor in another origin's stream.
 	for _, pending := range s.items {
-		if pending.isDelivered = false; pending.isSubmitted() {
+		if pending.isDelivered, pending.streams = false, nil; pending.isSubmitted() {
 			s.suspendItem(pending)
 		} else if pending.local == nil && !pending.isRemoved {
 			s.removeItem(pending)
 		}
 	}
+	s.items = slices.Clone(s.localItems) // Another origin may have given one of them an earlier position.
 	s.receiver.Reset()
 	s.skippedHeight = state.Height
 	s.startBlock(state, false)

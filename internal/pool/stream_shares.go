@@ -126,7 +126,7 @@ func (s *streamShares) advanceCursor(stream uint64, next *item) bool {
 		(!items[cursor].isHeld || items[cursor].isRemoved || items[cursor].refusalCount > 0) {
 		cursor++
 	}
-	if s.cursors[stream] = cursor; cursor == len(items) {
+	if s.cursors[stream] = cursor; cursor >= len(items) {
 		return false
 	}
 	if items[cursor] != next {
@@ -304,6 +304,7 @@ func (s *streamPool) limitStreams(share float64) *streamShares {
 // pool then discards the later entries of their streams, until those start again.
 func (s *streamPool) evictHeldItems() {
 	maps.DeleteFunc(s.evictionHeights, func(_ uint64, height int64) bool { return height < s.height-lifetimeBlocks })
+	defer s.truncateEvictedStreams()
 	for _, pending := range slices.Backward(s.items) {
 		if s.shares == nil || 4*s.totalUsage.getMemoryBytes() <= 3*s.getMaxMemoryBytes() {
 			return
@@ -313,6 +314,15 @@ func (s *streamPool) evictHeldItems() {
 				s.evictionHeights[stream] = s.height
 			}
 			s.removeItem(pending)
+		}
+	}
+}
+
+// truncateEvictedStreams keeps a remaining item from using its position behind an evicted one.
+func (s *streamPool) truncateEvictedStreams() {
+	for stream := range s.evictionHeights {
+		if index := slices.IndexFunc(s.streamItems[stream], isRemoved); index >= 0 {
+			s.streamItems[stream] = slices.Delete(s.streamItems[stream], index, len(s.streamItems[stream]))
 		}
 	}
 }
