@@ -162,6 +162,7 @@ All entries, by component:
 | [Answers for operators come from evidence, or from their statement](decisions/maintenance-and-monitoring.md) | current |
 | [Site maintenance from the manual alone](decisions/maintenance-drill.md) | current |
 | [Rehearsing the operator's manual on real processes](decisions/operator-rehearsal.md) | current |
+| [`signer replace` through a replica that hears no peer](decisions/replacement-without-a-peer.md) | current |
 | [Changing a running cluster](decisions/signer-administration.md) | current |
 | [Commands that cannot strand a key](decisions/signer-administration-safety.md) | current |
 | [A crash leaves a named gap in the audit record](decisions/audit-after-crash.md) | current |
@@ -174,6 +175,7 @@ All entries, by component:
 |---|---|
 | [Restored replicas report `NOT SIGNING` until their first key is staked](bugs/restored-cluster-before-first-stake.md) | **open** |
 | [A revoked administrator stopped all keys through a replica that had missed the revocation](bugs/revoked-administrator-at-returning-replica.md) | **partly open** |
+| [Nodes connected to a revoked replica](bugs/nodes-accept-revoked-replica.md) | fixed |
 | [A CometBFT chain with blocks of over 10 s looked halted between them](bugs/slow-stock-chain-looks-halted.md) | **partly open** |
 | [`key remove` deleted the last copy of a key](bugs/048-last-copy-removed.md) | fixed |
 | [A useless backup replaced a good one](bugs/049-backup-replaced.md) | fixed |

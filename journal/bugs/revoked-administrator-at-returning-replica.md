@@ -12,9 +12,11 @@ if that administrator is still valid, and otherwise discards them.
 Two other designs were not built. Refusing every change without a peer would end `signer replace` on the last replica, and the revocation of a stolen node on a minority.
 An author in each entry needs a new registry format, and a rule for the entries that an administrator made before her revocation.
 
-**Still open:** a change that adds a replica's certificate is stored at once, since it may be what supplies the first peer. A revoked administrator can so replace a
-replica through an isolated one. Changes without revocations are stored too; the command line sends those only after a majority has answered.
+That fix exempted a change that adds a replica's certificate, so her `signer replace` still held. [A later rule](../decisions/replacement-without-a-peer.md) holds that too.
 
-**Test:** `TestReplicaWithoutPeerStoresRevocationOnlyOfValidAdministrator`.
+**Still open:** A replica that knows only one administrator stores that one's replacement at once. Other changes without revocations are stored too; the command line sends those only after a majority has answered.
+
+**Tests:** `TestReplicaWithoutPeerStoresRevocationOnlyOfValidAdministrator`, `TestRevokedAdministratorReplacesNoReplicaThroughIsolatedOne`, and
+[revoked_administrator_replaces_replica.py](../../test/known/revoked_administrator_replaces_replica.py).
 
 **Cost:** A revocation that has reached only replicas without peers fails, and is lost if they restart before they hear one. The admin home's next command delivers it again.

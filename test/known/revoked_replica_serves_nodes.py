@@ -1,4 +1,3 @@
-# Expected failure (race): a node has connected to the revoked replica
 """Key holder b is replaced, which revokes it. Its former home then starts at b's address. CONTROL=1 leaves that home stopped."""
 from harness.minority import *
 

@@ -2,7 +2,6 @@ package signer_test
 
 import (
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -148,14 +147,9 @@ func TestReplacementJoinsAtNewAddress(t *testing.T) {
 
 // startClient runs a node's signer client until the test ends.
 func startClient(t *testing.T, credential client.Credential) *client.Multiplexer {
-	nodeHome, environment := t.TempDir(), platform.NewProduction()
-	environment.Logger = slog.New(slog.DiscardHandler)
+	nodeHome := t.TempDir()
 	require.NoError(t, credential.Install(nodeHome))
-	node, err := client.NewMultiplexer(nodeHome, environment, client.MultiplexerOptions{Deliver: func(client.Output) {}})
-	require.NoError(t, err)
-	result := make(chan error, 1)
-	go func() { result <- node.Run(t.Context()) }()
-	t.Cleanup(func() { require.NoError(t, <-result) })
+	node, _ := runClient(t, nodeHome)
 	return node
 }
 

@@ -28,6 +28,8 @@ type link struct {
 	lastError         error
 	// trustRoot is the last one that the replica has sent on connection.
 	trustRoot *proof.TrustRoot
+	// revokedSerials is the replica's last registry.NodeHello.RevokedReplicas.
+	revokedSerials []string
 }
 
 // dialer connects to one address with one credential.
@@ -104,11 +106,11 @@ func (m *Multiplexer) connect(runContext, ctx context.Context, link *link, diale
 	if err == nil {
 		connection.SetOverloadMonitor(m.environment.Overload)
 		err = connection.Serve(ctx, func(frames []transport.Frame) error {
-			clusters, messages, err := decodeFrames(frames)
+			hellos, messages, err := decodeFrames(frames)
 			m.applyAndDeliver(func(now time.Duration) {
-				for _, cluster := range clusters {
-					if ctx.Err() == nil && link.current == dialer {
-						m.handleHello(runContext, now, link, connection, cluster)
+				for _, hello := range hellos {
+					if err = m.checkReplica(link, connection); err == nil && ctx.Err() == nil && link.current == dialer {
+						m.handleHello(runContext, now, link, connection, hello)
 					}
 				}
 				if link.connection != connection {
@@ -143,10 +145,11 @@ func (m *Multiplexer) connect(runContext, ctx context.Context, link *link, diale
 }
 
 // handleHello adopts a connection once the replica has accepted its certificate, and follows a
-// change of the cluster's addresses.
+// change of the cluster's addresses or revocations.
 func (m *Multiplexer) handleHello(
-	ctx context.Context, now time.Duration, link *link, connection *transport.Connection, cluster registry.Cluster,
+	ctx context.Context, now time.Duration, link *link, connection *transport.Connection, hello registry.NodeHello,
 ) {
+	cluster := hello.Cluster
 	if link.connection != connection {
 		link.cancelPrevious()
 		m.detachConnection(now, link)
@@ -156,6 +159,7 @@ func (m *Multiplexer) handleHello(
 		m.group.HandleConnected(now, link.endpoint, link.current.credential.ListKeys())
 		m.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
 	}
+	m.recordRevocations(link, hello.RevokedReplicas)
 	credential := link.current.credential
 	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision &&
 		!slices.Equal(endpoints, credential.Replicas) {
@@ -168,18 +172,18 @@ func (m *Multiplexer) handleHello(
 
 func decodeFrames(
 	frames []transport.Frame,
-) (clusters []registry.Cluster, messages []*protocol.ReplicaFrame, err error) {
+) (hellos []registry.NodeHello, messages []*protocol.ReplicaFrame, err error) {
 	for _, frame := range frames {
 		switch frame.Kind {
 		case transport.KindHello:
-			var cluster registry.Cluster
-			if err := json.Unmarshal(frame.Payload, &cluster); err != nil {
+			var hello registry.NodeHello
+			if err := json.Unmarshal(frame.Payload, &hello); err != nil {
 				return nil, nil, fmt.Errorf("decode hello: %w", err)
 			}
-			if err := cluster.Validate(); err != nil {
+			if err := hello.Validate(); err != nil {
 				return nil, nil, err
 			}
-			clusters = append(clusters, cluster)
+			hellos = append(hellos, hello)
 		default:
 			decoded, err := transport.DecodeReplicaMessages(frame)
 			if err != nil {
@@ -188,7 +192,7 @@ func decodeFrames(
 			messages = append(messages, decoded...)
 		}
 	}
-	return clusters, messages, nil
+	return hellos, messages, nil
 }
 
 // measureQueueDelay returns the longest delay with which a majority of some cluster answers.

@@ -100,6 +100,7 @@ type Multiplexer struct {
 	links        map[int]*link
 	keyLinks     map[chain.PublicKey][]*link
 	nextEndpoint int
+	revocations  revocationTable
 	timer        *time.Timer
 	deadline     time.Duration
 	undelivered  Output
@@ -140,6 +141,7 @@ func NewMultiplexer(home string, environment platform.Environment, options Multi
 		Links: options.Links,
 	})
 	m.updateKeys(0)
+	m.loadRevocations()
 	m.timer = time.AfterFunc(time.Hour, m.handleTimer)
 	return m, nil
 }

@@ -133,8 +133,8 @@ func (s *server) applyRequest(
 ) error {
 	if request.Update != nil {
 		received := s.home.RestrictUpdate(*request.Update, sender)
-		isHeld := s.holdUpdate(sender, received)
-		if !isHeld {
+		heldErr := s.holdAdminUpdate(sender, received)
+		if heldErr == nil {
 			if err := s.receiveUpdate(ctx, received); err != nil {
 				return err
 			}
@@ -146,8 +146,8 @@ func (s *server) applyRequest(
 		if sender.Role == pki.RoleObserver {
 			update = home.Update{Registry: update.Registry.RedactPasswords()}
 		}
-		if response.Update = &update; isHeld {
-			return errUpdateIsHeld
+		if response.Update = &update; heldErr != nil {
+			return heldErr
 		}
 	}
 	if request.Credential != "" {

@@ -65,7 +65,9 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 		n.recoveryFrames = make(chan []*protocol.NodeFrame, maxQueuedRecoveryCount)
 		n.goroutines.Go(func() { n.verifyRecoveryFrames(ctx) })
 	}
-	connection.Send(transport.KindHello, protocol.EncodeJSON(s.home.GetRegistry().Cluster))
+	s.mutex.Lock()
+	connection.Send(transport.KindHello, s.nodeHello)
+	s.mutex.Unlock()
 	return connection.Serve(ctx, func(frames []transport.Frame) error { return n.handleFrames(ctx, frames) })
 }
 

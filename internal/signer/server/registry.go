@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -142,17 +143,25 @@ func (s *server) mergeUpdate(update home.Update) error {
 	}
 	s.closeInvalidConnections()
 	err = errors.Join(err, s.applyRegistry())
-	cluster := s.home.GetRegistry().Cluster
 	s.sendRegistryToPeers(previous)
-	encodedCluster := protocol.EncodeJSON(cluster)
+	s.updateNodeHello()
+	return err
+}
+
+// updateNodeHello tells the nodes of a change of the cluster or of its revoked replicas.
+func (s *server) updateNodeHello() {
+	encoded := protocol.EncodeJSON(s.home.GetRegistry().NewNodeHello())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if bytes.Equal(encoded, s.nodeHello) {
+		return
+	}
+	s.nodeHello = encoded
 	for connection := range s.connections {
-		if connection.Remote.Role == pki.RoleNode && cluster.Revision != previous.Cluster.Revision {
-			connection.Send(transport.KindHello, encodedCluster)
+		if connection.Remote.Role == pki.RoleNode {
+			connection.Send(transport.KindHello, encoded)
 		}
 	}
-	return err
 }
 
 // sendRegistryToPeers needs no mutex for a peer that connects meanwhile, since that gets the registry with its hello.
@@ -240,9 +249,17 @@ func (s *server) handlePeerUpdate(ctx context.Context, connection *transport.Con
 		connection.Send(transport.KindRegistry, protocol.EncodeJSON(home.Update{NeedsRegistry: true}))
 		return nil
 	}
-	defer s.releaseHeldUpdates(ctx)
+	isIndependent := s.isIndependentPeer(connection)
+	if isIndependent {
+		defer s.releaseHeldUpdates(ctx)
+	}
 	defer s.recordPeerRegistry(connection, update.Registry)
 	update = s.home.RestrictUpdate(update, connection.Remote)
+	if !isIndependent && update.Registry != nil && s.holdUpdate(connection.Remote, update) {
+		s.Logger.Warn("holding the registry of a peer with an unknown certificate until another peer answers",
+			"peer", connection.Remote.Name)
+		return nil
+	}
 	if err := s.receiveUpdate(ctx, update); err != nil || len(update.MissingKeys) == 0 {
 		return err
 	}

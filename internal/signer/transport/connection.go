@@ -68,6 +68,8 @@ type Connection struct {
 	// ServiceName and Version are the result of the negotiation. A sender encodes its payloads for Version.
 	ServiceName string
 	Version     int
+	// IsOutbound is set at the end that has dialed.
+	IsOutbound bool
 
 	socket                              net.Conn
 	stream                              *tls.Conn
@@ -95,7 +97,7 @@ type Connection struct {
 	refusal           error
 }
 
-func newConnection(socket net.Conn, stream *tls.Conn, local pki.Subject, sendsPings bool) (*Connection, error) {
+func newConnection(socket net.Conn, stream *tls.Conn, local pki.Subject, isOutbound bool) (*Connection, error) {
 	remote, err := pki.ParseSubject(stream.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		return nil, err
@@ -106,7 +108,7 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Subject, sendsPi
 	}
 	connection := &Connection{
 		Remote: remote, ServiceName: serviceName, Version: version, socket: socket, stream: stream, opened: time.Now(),
-		maxFrameSize: MaxControlFrameSize, maxRetainedBufferSize: maxRetainedControlBufferSize,
+		maxFrameSize: MaxControlFrameSize, maxRetainedBufferSize: maxRetainedControlBufferSize, IsOutbound: isOutbound,
 	}
 	if local.Role == pki.RoleNode || remote.Role == pki.RoleNode {
 		connection.maxFrameSize, connection.maxRetainedBufferSize = MaxNodeFrameSize, maxRetainedNodeBufferSize
@@ -114,7 +116,7 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Subject, sendsPi
 	connection.extraQueueSize = queueSizePerKey * max(len(local.Keys)+len(remote.Keys)-1, 0)
 	connection.overload.Store(&overload.Monitor{})
 	connection.lifetime, connection.cancel = context.WithCancelCause(context.Background())
-	if sendsPings {
+	if isOutbound {
 		connection.sendPings(firstPingInterval)
 	}
 	return connection, nil
