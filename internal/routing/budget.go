@@ -17,6 +17,11 @@ const (
 	maxBudgets    = 4 * chain.MaxValidators
 	// A validator's process that has been silent for processTimeout makes room for another.
 	processTimeout = 30 * time.Second
+	// An outsider's directed message costs one more token for each keysPerToken keys that must be verified with it.
+	keysPerToken = 4
+	// Node IDs are free, so the outsiders' directed messages from all peers without stake also share these tokens.
+	unstakedRate  = 100
+	unstakedBurst = 1000
 )
 
 // class names a kind of traffic with budgets of its own.
@@ -55,6 +60,8 @@ type budgetKey struct {
 	mayBeReplayed bool
 }
 
+func (k budgetKey) isOfOutsider() bool { return k.validator == chain.Address{} }
+
 // process is one start of a validator's node.
 type process struct {
 	node                  mesh.NodeID
@@ -64,8 +71,9 @@ type process struct {
 
 // budgets limits each origin at every hop, so a flood displaces only the flooder's own messages.
 type budgets struct {
-	limiters  *simplelru.LRU[budgetKey, *rate.Limiter]
-	processes *simplelru.LRU[chain.Address, []process]
+	limiters        *simplelru.LRU[budgetKey, *rate.Limiter]
+	processes       *simplelru.LRU[chain.Address, []process]
+	unstakedLimiter *rate.Limiter
 }
 
 func newLRU[Key comparable, Value any](size int) *simplelru.LRU[Key, Value] {
@@ -101,15 +109,28 @@ func (r *Router) selectBudget(class class, from *mesh.Peer, message *signedMessa
 	return key
 }
 
-func (r *Router) canAfford(key budgetKey, message *signedMessage) bool {
+// computeCharge must precede the verification of message.
+func computeCharge(key budgetKey, message *signedMessage) int {
+	if key.isOfOutsider() && key.class == classDirected && !message.origin.IsVerified {
+		return computeCost(message) + len(message.origin.Validators)/keysPerToken
+	}
+	return computeCost(message)
+}
+
+// canAfford takes the shared tokens of peers without stake at once, so that an invalid message costs them too.
+func (r *Router) canAfford(key budgetKey, from *mesh.Peer, charge int) bool {
 	limiter, isUsed := r.limiters.Peek(key)
-	return !isUsed || limiter.TokensAt(r.mesh.GetClock()) >= float64(min(computeCost(message), limiter.Burst()))
+	if isUsed && limiter.TokensAt(r.mesh.GetClock()) < float64(min(charge, limiter.Burst())) {
+		return false
+	}
+	isShared := key.isOfOutsider() && key.class == classDirected && from.Power == 0
+	return !isShared || r.unstakedLimiter.AllowN(r.mesh.GetClock(), charge)
 }
 
 // chargeBudget records an authenticated message.
-func (r *Router) chargeBudget(key budgetKey, message *signedMessage) {
+func (r *Router) chargeBudget(key budgetKey, message *signedMessage, charge int) {
 	limiter, isUsed := r.limiters.Get(key)
-	isMember := key.validator != chain.Address{}
+	isMember := !key.isOfOutsider()
 	if !isUsed {
 		limit := outsiderLimits[key.class]
 		if isMember {
@@ -118,7 +139,7 @@ func (r *Router) chargeBudget(key budgetKey, message *signedMessage) {
 		limiter = rate.NewLimiter(limit.rate, limit.burst)
 		r.limiters.Add(key, limiter)
 	}
-	limiter.ReserveN(r.mesh.GetClock(), min(computeCost(message), limiter.Burst()))
+	limiter.ReserveN(r.mesh.GetClock(), min(charge, limiter.Burst()))
 	if !isMember || key.mayBeReplayed {
 		return
 	}

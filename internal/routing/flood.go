@@ -98,7 +98,7 @@ func (r *Router) handleFlooded(from *mesh.Peer, message *signedMessage) error {
 		return nil
 	}
 	budget := r.selectBudget(class, from, message)
-	if isAdmitted, err := r.admitMessage(budget, message); !isAdmitted {
+	if isAdmitted, err := r.admitMessage(budget, from, message); !isAdmitted {
 		r.flooded.Add(message.getID(), floodRecord{wasChainLive: class == classLiveBroadcast, refusedAt: r.mesh.Now()})
 		return err
 	}

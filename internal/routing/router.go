@@ -77,7 +77,10 @@ func New(m *mesh.Mesh, feeds *feed.Feeds, directory *identity.Directory, deliver
 		mesh: m, feeds: feeds, directory: directory, deliver: deliver, table: newTable(m), incarnation: m.Random.Uint64(),
 		verified:  newLRU[chain.Signature, struct{}](maxRememberedMessages),
 		forwarded: newLRU[forwardingKey, struct{}](maxRememberedMessages),
-		budgets:   budgets{newLRU[budgetKey, *rate.Limiter](maxBudgets), newLRU[chain.Address, []process](maxBudgets)},
+		budgets: budgets{
+			limiters: newLRU[budgetKey, *rate.Limiter](maxBudgets), processes: newLRU[chain.Address, []process](maxBudgets),
+			unstakedLimiter: rate.NewLimiter(unstakedRate, unstakedBurst),
+		},
 		floods: floods{
 			flooded:    newLRU[messageID, floodRecord](maxRememberedMessages),
 			ownLimiter: rate.NewLimiter(maxOwnBroadcastRate, maxOwnBroadcastBurst),
@@ -167,14 +170,15 @@ func (r *Router) sendMessage(peer *mesh.Peer, kind byte, to target, remainingHop
 
 // admitMessage reports whether message is authentic and within its origin's budget. It checks the budget before the
 // signature, so that a flood costs no verification.
-func (r *Router) admitMessage(budget budgetKey, message *signedMessage) (bool, error) {
-	if !r.canAfford(budget, message) || !message.origin.IsAffordable(r.directory.State) {
+func (r *Router) admitMessage(budget budgetKey, from *mesh.Peer, message *signedMessage) (bool, error) {
+	charge := computeCharge(budget, message)
+	if !message.origin.IsAffordable(r.directory.State) || !r.canAfford(budget, from, charge) {
 		return false, nil
 	}
 	if !r.directory.VerifySignature(message.origin, message.getSignBytes(r.mesh.Self.ChainID), message.Signature) {
 		return false, fmt.Errorf("routed message has an invalid signature or endorsement of node %v", message.origin.Node)
 	}
-	r.chargeBudget(budget, message)
+	r.chargeBudget(budget, message, charge)
 	r.acceptMessage(message)
 	return true, nil
 }
@@ -187,7 +191,7 @@ func (r *Router) handleDirected(from *mesh.Peer, key forwardingKey, remainingHop
 	if r.forwarded.Contains(key) || isArrived && r.verified.Contains(message.Signature) {
 		return nil
 	}
-	isAdmitted, err := r.admitMessage(r.selectBudget(classDirected, from, message), message)
+	isAdmitted, err := r.admitMessage(r.selectBudget(classDirected, from, message), from, message)
 	if !isAdmitted || isArrived || remainingHops == 0 {
 		return err
 	}

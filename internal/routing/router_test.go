@@ -20,7 +20,8 @@ const otherTopic Topic = 1
 type testNode struct {
 	*meshtest.Node
 	*Router
-	received []Message
+	received   []Message
+	checkCount int
 }
 
 type cluster struct {
@@ -69,9 +70,8 @@ func (c *cluster) addNode(validatorIndexes ...int) *testNode {
 		keys = append(keys, c.state.Validators.At(index).PublicKey)
 	}
 	n.Node = c.AddNode(meshtest.NodeOptions{Power: 10 * int64(len(keys))}, func(m *mesh.Mesh) {
-		n.Router = New(m, feed.New(m), identitytest.NewDirectory(m, c.state, keys, new(int)), func(message Message) {
-			n.received = append(n.received, message)
-		})
+		directory := identitytest.NewDirectory(m, c.state, keys, &n.checkCount)
+		n.Router = New(m, feed.New(m), directory, func(message Message) { n.received = append(n.received, message) })
 	})
 	c.nodes = append(c.nodes, n)
 	return n
@@ -239,7 +239,7 @@ func (c *cluster) attractMessages(liars ...*testNode) {
 	withholdMessages(liars...)
 	for _, liar := range liars {
 		liar.Call(func() {
-			for _, to := range liar.table.listTargets() {
+			for _, to := range liar.table.listTargets(func(*route) bool { return true }) {
 				liar.table.changeRoute(to).isOwn = true
 			}
 		})

@@ -20,6 +20,13 @@ const (
 	maxOutsiderRoutes    = 2048
 	// maxPeerRoutes bounds the routes that are kept of one peer. Further ones are ignored.
 	maxPeerRoutes = 16384
+	// A peer adds a target only to a table with under maxRoutes, or under maxUnstakedRoutes if it has no stake. Honest
+	// peers announce the same targets.
+	maxUnstakedRoutes = 2 * maxPeerRoutes
+	maxRoutes         = 8 * maxPeerRoutes
+	// Each announcement goes to every peer, so beyond these bytes the changes wait, and replace each other.
+	announcedBytesPerSecond = 32 << 10
+	announcementBurstBytes  = 512 << 10
 	// A new route is announced within announcementGap for each peer. Other changes wait for a packet that leaves anyway.
 	announcementGap = 10 * time.Millisecond
 	// Once a route has become longer, it counts as unreachable if it grows by more than one hop, until no peer's has
@@ -70,6 +77,8 @@ type table struct {
 	announcedOutsiderCount int
 	changed                []target
 	announcementTimer      *mesh.Timer
+	// announcedUntil is when all announcements would have left at announcedBytesPerSecond.
+	announcedUntil time.Duration
 	// holdDowns is oldest first.
 	holdDowns []holdDown
 	reversePaths
@@ -101,7 +110,16 @@ func (t *table) changeRoute(to target) *route {
 	return changed
 }
 
-func (t *table) listTargets() []target { return slices.Sorted(maps.Keys(t.routes)) }
+// listTargets returns, in ascending order, those whose route matches.
+func (t *table) listTargets(matches func(*route) bool) (targets []target) {
+	for to, known := range t.routes {
+		if matches(known) {
+			targets = append(targets, to)
+		}
+	}
+	slices.Sort(targets)
+	return targets
+}
 
 func (t *table) setState(state *chain.State) {
 	hashes := [2]chain.Hash{state.Validators.Hash(), state.NextValidators.Hash()}
@@ -114,7 +132,7 @@ func (t *table) setState(state *chain.State) {
 			t.members[getPrefix(validators.At(index).Address)] = true
 		}
 	}
-	for _, known := range t.listTargets() {
+	for _, known := range slices.Sorted(maps.Keys(t.routes)) {
 		t.changeRoute(known)
 	}
 }
@@ -135,16 +153,14 @@ func (t *table) addPeer(peer *mesh.Peer) {
 		t.peerRouteCounts = append(t.peerRouteCounts, 0)
 	}
 	var announcement []byte
-	for _, to := range t.listTargets() {
-		if distance := t.routes[to].announced; distance < maxDistance {
-			announcement = append(binary.BigEndian.AppendUint64(announcement, uint64(to)), distance)
-		}
+	for _, to := range t.listTargets(func(known *route) bool { return known.announced < maxDistance }) {
+		announcement = append(binary.BigEndian.AppendUint64(announcement, uint64(to)), t.routes[to].announced)
 	}
 	t.sendAnnouncement(peer, 0, announcement)
 }
 
 func (t *table) removePeer(peer *mesh.Peer) {
-	for _, to := range t.listTargets() {
+	for _, to := range t.listTargets(func(known *route) bool { return known.getDistance(peer) != 0 }) {
 		t.setDistance(peer, to, maxDistance)
 	}
 }
@@ -171,7 +187,7 @@ func (t *table) handleAnnouncement(from *mesh.Peer, announcement []byte) error {
 func (t *table) setDistance(peer *mesh.Peer, to target, distance byte) {
 	wasKnown, isKnown := t.routes[to].getDistance(peer) != 0, distance < maxDistance-1
 	switch {
-	case isKnown && !wasKnown && t.peerRouteCounts[peer.Index] < maxPeerRoutes:
+	case isKnown && !wasKnown && t.hasRoomFor(peer, to):
 		t.peerRouteCounts[peer.Index]++
 	case !isKnown && wasKnown:
 		t.peerRouteCounts[peer.Index]--
@@ -186,6 +202,11 @@ func (t *table) setDistance(peer *mesh.Peer, to target, distance byte) {
 	if changed.distances[peer.Index] = 0; isKnown {
 		changed.distances[peer.Index] = distance + 1
 	}
+}
+
+func (t *table) hasRoomFor(peer *mesh.Peer, to target) bool {
+	return t.peerRouteCounts[peer.Index] < maxPeerRoutes &&
+		(len(t.routes) < maxUnstakedRoutes || t.routes[to] != nil || peer.Power > 0 && len(t.routes) < maxRoutes)
 }
 
 // getDistance returns the distance through peer, or zero. r may be nil.
@@ -210,6 +231,10 @@ func (r *route) findDistance() byte {
 }
 
 func (t *table) announceChanges() {
+	if delay := t.announcedUntil - t.mesh.Now() - computeAnnouncementTime(announcementBurstBytes); delay > 0 {
+		t.announcementTimer.FireWithin(delay)
+		return
+	}
 	for len(t.holdDowns) > 0 && t.holdDowns[0].checkAt <= t.mesh.Now() {
 		to := t.holdDowns[0].target
 		if t.holdDowns = t.holdDowns[1:]; t.routes[to].grownAt+holdDownTime > t.mesh.Now() {
@@ -253,9 +278,14 @@ func (t *table) announceChanges() {
 	if t.changed = nil; len(t.holdDowns) > 0 {
 		t.announcementTimer.FireWithin(t.holdDowns[0].checkAt - t.mesh.Now())
 	}
+	t.announcedUntil = max(t.announcedUntil, t.mesh.Now()) + computeAnnouncementTime(len(announcement))
 	for _, peer := range t.mesh.GetPeers() {
 		t.sendAnnouncement(peer, maxDelay, announcement)
 	}
+}
+
+func computeAnnouncementTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / announcedBytesPerSecond
 }
 
 func (t *table) setAnnounced(to target, distance byte) {

@@ -17,6 +17,8 @@ const (
 	// this node's sets. They are passed on for askers that are at another height.
 	maxNodesPerValidator = 4
 	maxOutsiders         = 256
+	// Each key costs every node a verification, so no further outsider is taken once they have maxOutsiderKeys in total.
+	maxOutsiderKeys = 512
 
 	// An inventory has, for up to maxListedWaves of the last repairPeriod, a prefix of the root, the binary logarithm
 	// of a filter's size (1 byte), and the filter. That has a bit set for each node whose statement the sender holds.
@@ -34,6 +36,8 @@ type answers struct {
 	nodes      map[uint64]struct{}
 	nodeCounts map[uint64]int
 	filter     chain.Bitmap
+	// outsiderKeyCount sums the keys of the nodes without a member.
+	outsiderKeyCount int
 }
 
 // getPrefix is too long for a search for another key with the same one.
@@ -51,11 +55,15 @@ func (a *answers) hasRoomFor(state *chain.State, signer *identity.Identity) bool
 	}
 	member, isMember := signer.FindMember(state)
 	count := a.nodeCounts[getPrefix(member[:])]
-	return isMember && count < maxNodesPerValidator || !isMember && count < maxOutsiders
+	return isMember && count < maxNodesPerValidator ||
+		!isMember && count < maxOutsiders && a.outsiderKeyCount < maxOutsiderKeys
 }
 
 func (a *answers) addNode(state *chain.State, signer *identity.Identity) {
-	member, _ := signer.FindMember(state)
+	member, isMember := signer.FindMember(state)
+	if !isMember {
+		a.outsiderKeyCount += len(signer.Validators)
+	}
 	a.nodes[getPrefix(signer.Node[:])] = struct{}{}
 	a.nodeCounts[getPrefix(member[:])]++
 }

@@ -63,52 +63,74 @@ func (p *Protocol) verifyStatements() {
 	// The batch has one statement of each node and at most a few of each validator, as a wave has. The others wait,
 	// and need no verification unless those are invalid or answer other waves.
 	var batch, waiting []receivedStatement
-	var checks []chain.SignatureCheck
-	var ends []int
+	var firstChecks, remainingChecks [][]chain.SignatureCheck
 	taken := newAnswers(0)
 	for _, received := range p.queue {
-		switch {
-		case len(p.listUnansweredWaves(received.signedStatement)) == 0:
+		switch hasRoom := taken.hasRoomFor(p.directory.State, received.signer); {
+		// The limit on waiting statements is for each connection, so those of a closed one must not wait.
+		case len(p.listUnansweredWaves(received.signedStatement)) == 0, !hasRoom && !p.isConnected(received.from):
 			p.releaseStatement(received)
-		case !taken.hasRoomFor(p.directory.State, received.signer):
+		case !hasRoom:
 			waiting = append(waiting, received)
 		default:
 			taken.addNode(p.directory.State, received.signer)
 			signBytes := p.getStatementSignBytes(received.signer, received.getBody())
 			signature := chain.Signature(received.encoded)
-			checks = append(checks, received.signer.ListChecks(p.mesh.Self.ChainID, signBytes, signature)...)
-			batch, ends = append(batch, received), append(ends, len(checks))
+			first, remaining := received.signer.ListChecks(p.directory.State, p.mesh.Self.ChainID, signBytes, signature)
+			firstChecks, remainingChecks = append(firstChecks, first), append(remainingChecks, remaining)
+			batch = append(batch, received)
 		}
 	}
 	if p.queue = waiting; len(batch) == 0 {
 		return
 	}
-	var verdicts []bool
+	isInvalid := make([]bool, len(batch))
 	p.isVerifying = true
-	p.mesh.StartJob(func() { _, verdicts = p.directory.VerifyBatch(checks) }, func() {
+	p.mesh.StartJob(func() {
+		markInvalidGroups(p.directory.VerifyBatch, firstChecks, isInvalid)
+		markInvalidGroups(p.directory.VerifyBatch, remainingChecks, isInvalid)
+	}, func() {
 		p.isVerifying = false
 		if len(p.queue) > 0 {
 			p.verificationTimer.FireWithin(p.mesh.Self.ScaleBackgroundPeriod(verificationDelay))
 		}
 		var valid []receivedStatement
-		start := 0
 		for index, received := range batch {
 			p.releaseStatement(received)
-			if slices.Contains(verdicts[start:ends[index]], false) {
+			if isInvalid[index] {
 				p.mesh.Disconnect(received.from,
 					fmt.Errorf("statement has an invalid signature or endorsement of node %v", received.signer.Node))
 			} else {
 				received.signer.IsVerified, valid = true, append(valid, received)
 			}
-			start = ends[index]
 		}
 		p.acceptStatements(valid)
 	})
 }
 
+// markInvalidGroups verifies, in one batch, the groups that isInvalid does not mark yet.
+func markInvalidGroups(verifyBatch identity.Verifier, groups [][]chain.SignatureCheck, isInvalid []bool) {
+	var checks []chain.SignatureCheck
+	var groupIndexes []int
+	for index, group := range groups {
+		if !isInvalid[index] {
+			checks, groupIndexes = append(checks, group...), append(groupIndexes, slices.Repeat([]int{index}, len(group))...)
+		}
+	}
+	if len(checks) == 0 {
+		return
+	}
+	_, verdicts := verifyBatch(checks)
+	for position, index := range groupIndexes {
+		isInvalid[index] = isInvalid[index] || !verdicts[position]
+	}
+}
+
+func (p *Protocol) isConnected(peer *mesh.Peer) bool { return p.mesh.FindPeer(peer.ID) == peer }
+
 func (p *Protocol) releaseStatement(received receivedStatement) {
 	delete(p.queuedCopies, copyKey{received.signer, string(received.encoded)})
-	if p.mesh.FindPeer(received.from.ID) == received.from {
+	if p.isConnected(received.from) {
 		p.peers[received.from.Index].unverifiedBytes -= len(received.encoded)
 	}
 }

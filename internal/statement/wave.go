@@ -82,11 +82,14 @@ func (p *Protocol) handleWave(
 		if known.forwardedPathBytes <= maxPathBytes/2 || len(path) > maxPathBytes/2 {
 			return nil
 		}
-	} else if budget = p.selectWaveBudget(starter); budget == nil {
-		return nil
 	}
 	if !starter.IsAffordable(p.directory.State) {
 		return nil
+	}
+	if known == nil {
+		if budget = p.selectWaveBudget(starter); budget == nil {
+			return nil
+		}
 	}
 	if !p.directory.VerifySignature(starter, p.getWaveSignBytes(root), signature) {
 		return fmt.Errorf("wave has an invalid signature or endorsement of node %v", starter.Node)

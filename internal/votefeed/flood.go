@@ -26,6 +26,8 @@ const (
 	// Beyond these limits, the votes of a peer that must be verified before they are stored are ignored.
 	wastedVotesPerSecond = 50
 	wastedVotesBurst     = 1000
+	// A batch of such votes ends with the group that reaches suspectBatchVotes.
+	suspectBatchVotes = 128
 )
 
 // arrival is a group that a peer has sent. The peer needs no copy of it, except as the echo of its own votes.
@@ -146,7 +148,7 @@ func (v *Votes) storeSuspectVotes(from *mesh.Peer, state *heightState, suspects 
 	if len(suspects) == 0 || limiter.TokensAt(v.mesh.GetClock()) <= 0 {
 		return nil
 	}
-	if err := state.Validators.VerifyGroups(v.mesh.Self.ChainID, suspects...); err != nil {
+	if err := v.verifySuspectVotes(state, suspects); err != nil {
 		return err
 	}
 	wastedCount := 0
@@ -158,6 +160,21 @@ func (v *Votes) storeSuspectVotes(from *mesh.Peer, state *heightState, suspects 
 		wastedCount += state.SelectUnverified(group).Count()
 	}
 	limiter.ReserveN(v.mesh.GetClock(), min(wastedCount, wastedVotesBurst))
+	return nil
+}
+
+// verifySuspectVotes stops at the first batch with a forgery. A message can hold 30,000, which take seconds to verify.
+func (v *Votes) verifySuspectVotes(state *heightState, suspects []*chain.VoteGroup) error {
+	start, voteCount := 0, 0
+	for index, group := range suspects {
+		if voteCount += group.Len(); voteCount < suspectBatchVotes && index+1 < len(suspects) {
+			continue
+		}
+		if err := state.Validators.VerifyGroups(v.mesh.Self.ChainID, suspects[start:index+1]...); err != nil {
+			return err
+		}
+		start, voteCount = index+1, 0
+	}
 	return nil
 }
 

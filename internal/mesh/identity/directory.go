@@ -84,7 +84,10 @@ func (d *Directory) VerifySignature(signer *Identity, signBytes []byte, signatur
 	if signer.IsVerified {
 		return d.mesh.VerifySignature(signer.Node, signBytes, signature)
 	}
-	signer.IsVerified, _ = d.VerifyBatch(signer.ListChecks(d.mesh.Self.ChainID, signBytes, signature))
+	first, remaining := signer.ListChecks(d.State, d.mesh.Self.ChainID, signBytes, signature)
+	if signer.IsVerified, _ = d.VerifyBatch(first); signer.IsVerified && len(remaining) > 0 {
+		signer.IsVerified, _ = d.VerifyBatch(remaining)
+	}
 	return signer.IsVerified
 }
 

@@ -77,3 +77,21 @@ func TestVerifyManyKeysOnceAndBoundThoseWithoutStake(t *testing.T) {
 		t.Errorf("an identity with %d keys and one validator is affordable", len(padded.Validators))
 	}
 }
+
+func TestMembershipIsComputedOnceForEachValidatorSet(t *testing.T) {
+	network, state := meshtest.NewNetwork(3), chaintest.NewChain(1, 1).State
+	member := state.Validators.At(1)
+	named := addNode(network, state, chain.PublicKey{2}, member.PublicKey).Own
+	if found, _ := named.FindMember(state); found != member.Address {
+		t.Fatalf("member is %v, expected %v", found, member.Address)
+	}
+	// Only a second search of the keys would find this one.
+	named.Validators[0] = state.Validators.At(0).Address
+	if found, _ := named.FindMember(state); found != member.Address {
+		t.Errorf("member is %v, expected the cached %v", found, member.Address)
+	}
+	other, _ := chain.NewValidatorSet([]chain.Validator{state.Validators.At(0)})
+	if found, _ := named.FindMember(&chain.State{Validators: other, NextValidators: other}); found != named.Validators[0] {
+		t.Errorf("member of another set is %v, expected %v", found, named.Validators[0])
+	}
+}

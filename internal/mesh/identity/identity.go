@@ -29,7 +29,29 @@ type Identity struct {
 	// encoded is Node followed by the endorsements.
 	encoded string
 	// linkCount is the number of aliases under which peers have introduced this identity.
-	linkCount int
+	linkCount  int
+	membership membership
+}
+
+// membership relates an identity to two validator sets. It is cached, since an item of 70 bytes can name MaxKeys keys.
+type membership struct {
+	current, next *chain.ValidatorSet
+	// firstIndex is that of the first of Validators that IsMember, or zero. count is that of the distinct ones.
+	firstIndex, count int
+}
+
+func (i *Identity) getMembership(state *chain.State) membership {
+	if i.membership.current != state.Validators || i.membership.next != state.NextValidators {
+		i.membership = membership{current: state.Validators, next: state.NextValidators}
+		members := map[chain.Address]bool{}
+		for index, validator := range slices.Backward(i.Validators) {
+			if IsMember(state, validator) {
+				members[validator], i.membership.firstIndex = true, index
+			}
+		}
+		i.membership.count = len(members)
+	}
+	return i.membership
 }
 
 func decodeIdentity(encoded []byte) (*Identity, error) {
@@ -53,23 +75,27 @@ func (i *Identity) listEndorsements() (endorsements []*chain.Endorsement) {
 	return endorsements
 }
 
-// ListChecks returns what must be valid for the node to have signed signBytes for its Validators.
-func (i *Identity) ListChecks(chainID string, signBytes []byte, signature chain.Signature) []chain.SignatureCheck {
-	checks := []chain.SignatureCheck{{Key: chain.PublicKey(i.Node), SignBytes: signBytes, Signature: signature}}
-	if i.IsVerified {
-		return checks
+// ListChecks returns what must be valid for the node to have signed signBytes for its Validators. Verify remaining only
+// if first is valid: that has the endorsement of FindMember, whose stake pays for the others.
+func (i *Identity) ListChecks(
+	state *chain.State, chainID string, signBytes []byte, signature chain.Signature,
+) (first, remaining []chain.SignatureCheck) {
+	first = []chain.SignatureCheck{{Key: chain.PublicKey(i.Node), SignBytes: signBytes, Signature: signature}}
+	if i.IsVerified || len(i.Validators) == 0 {
+		return first, nil
 	}
-	var previous *chain.Endorsement
-	for _, endorsement := range i.listEndorsements() {
+	endorsements, firstIndex := i.listEndorsements(), i.getMembership(state).firstIndex
+	previous := endorsements[firstIndex]
+	first = append(first, previous.ListChecks(chainID, chain.PublicKey(i.Node))...)
+	for _, endorsement := range slices.Delete(endorsements, firstIndex, firstIndex+1) {
 		pair := endorsement.ListChecks(chainID, chain.PublicKey(i.Node))
 		// The keys of one signer credential share its signature of the node.
-		if previous != nil && previous.Credential == endorsement.Credential &&
-			previous.NodeSignature == endorsement.NodeSignature {
+		if previous.Credential == endorsement.Credential && previous.NodeSignature == endorsement.NodeSignature {
 			pair = pair[:1]
 		}
-		checks, previous = append(checks, pair...), endorsement
+		remaining, previous = append(remaining, pair...), endorsement
 	}
-	return checks
+	return first, remaining
 }
 
 // HashValidators returns what the node's signatures must cover. Otherwise other validators could endorse the node, and
@@ -91,23 +117,13 @@ func IsMember(state *chain.State, validator chain.Address) bool {
 
 // FindMember returns the first of Validators that IsMember. Limits are charged to that one.
 func (i *Identity) FindMember(state *chain.State) (member chain.Address, isFound bool) {
-	index := slices.IndexFunc(i.Validators, func(validator chain.Address) bool { return IsMember(state, validator) })
-	if index < 0 {
-		return member, false
+	if found := i.getMembership(state); found.count > 0 {
+		return i.Validators[found.firstIndex], true
 	}
-	return i.Validators[index], true
+	return member, false
 }
 
 // IsAffordable is false if mostly keys without stake would have to be verified, of which anyone can create any number.
 func (i *Identity) IsAffordable(state *chain.State) bool {
-	if i.IsVerified {
-		return true
-	}
-	members := map[chain.Address]bool{}
-	for _, validator := range i.Validators {
-		if IsMember(state, validator) {
-			members[validator] = true
-		}
-	}
-	return len(i.Validators) <= 2*(MaxOutsiderKeys+len(members))
+	return i.IsVerified || len(i.Validators) <= 2*(MaxOutsiderKeys+i.getMembership(state).count)
 }

@@ -63,6 +63,7 @@ type Selector struct {
 	peerShares shareTable
 	// guardedRanks caches rankGuardedPeers for peers. It is nil after a change of any input.
 	guardedRanks map[ID]int
+	churn        churnLimiter
 	slots        [regularSlotCount + spareSlotCount]slot
 
 	nextRetryAt, nextRotationAt, seedDialedAt time.Duration
@@ -76,7 +77,8 @@ type Selector struct {
 func NewSelector(self ID, random *rand.Rand) *Selector {
 	s := &Selector{
 		self: self, random: random, peerShares: shareTable{},
-		book: addressBook{byID: map[ID]*entry{}, shares: shareTable{}},
+		churn: churnLimiter{expiryTimes: map[string]time.Duration{}},
+		book:  addressBook{byID: map[ID]*entry{}, shares: shareTable{}},
 	}
 	s.nextRotationAt = s.addJitter(rotationInterval)
 	return s
@@ -129,9 +131,16 @@ func (s *Selector) AddPeer(now time.Duration, description Peer) (evicted []ID, i
 	if known != nil {
 		known.recordContact(now, added.IsOutbound)
 	}
+	isLimited := !added.IsOutbound && !added.isPersistent && s.rankPeer(added).power == 0
+	if isLimited && !s.churn.canAdmit(now, added.Subnet) {
+		return nil, false
+	}
 	victim, isAdmitted := s.decideAdmission(now, added)
 	if !isAdmitted {
 		return nil, false
+	}
+	if isLimited {
+		s.churn.recordAdmission(now, added.Subnet)
 	}
 	if victim != nil {
 		s.RemovePeer(now, victim.ID, OutcomeDeclined)
