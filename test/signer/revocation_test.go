@@ -3,7 +3,9 @@ package signer_test
 import (
 	"context"
 	"log/slog"
+	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,10 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // runClient returns a function that stops the client.
@@ -71,4 +75,49 @@ func TestNodeRefusesRevokedReplicaEvenAfterRestart(t *testing.T) {
 	c.StopReplicas("b")
 	c.startReplica("b", c.Join("new-b"))
 	waitForReplicaB(true, "")
+}
+
+func TestOneReplicaCannotRedirectNode(t *testing.T) {
+	t.Parallel()
+	c, nodeHome := startCluster(t, "main"), t.TempDir()
+	credential := c.generateKey("hub")
+	require.NoError(t, credential.Install(nodeHome))
+	c.StopReplicas("a", "b", "w")
+	var edited registry.Registry
+	require.NoError(t, configfile.ReadJSON(c.Join("w", home.RegistryFile), &edited))
+	edited.Cluster.Revision += 100
+	for index := range 2 {
+		host, _, err := net.SplitHostPort(edited.Cluster.Members[index].Address)
+		require.NoError(t, err)
+		edited.Cluster.Members[index].Address = net.JoinHostPort(host, "1")
+	}
+	require.NoError(t, configfile.WriteJSON(c.Join("w", home.RegistryFile), edited, 0o600))
+
+	node, stop := runClient(t, nodeHome)
+	for index, name := range slices.Backward(replicaNames) {
+		c.startReplica(name, c.Join(name))
+		require.Eventually(t, func() bool {
+			replicas := node.GetStatus(credential.PublicKey).Replicas
+			return len(replicas) > 0 && replicas[index].Connected
+		}, waitTimeout, 20*time.Millisecond, "the node connects to replica %s", name)
+	}
+	stop()
+	stored, err := client.ReadCredential(client.CredentialPath(nodeHome, "main"))
+	require.NoError(t, err)
+	require.Equal(t, credential, stored)
+}
+
+func TestNodeFindsSuccessorThatOnlyLastReplicaAnnounces(t *testing.T) {
+	t.Parallel()
+	c, nodeHome := startCluster(t, "main"), t.TempDir()
+	require.NoError(t, c.generateKey("hub").Install(nodeHome))
+	c.StopReplicas("a", "b")
+	c.AssignNewHost("b")
+	c.runAdmin("signer", "replace", "b", "--output", c.Join("new-b"), "--address", c.GetAddress("b"))
+	c.startReplica("b", c.Join("new-b"))
+	runClient(t, nodeHome)
+	require.Eventually(t, func() bool {
+		stored, err := client.ReadCredential(client.CredentialPath(nodeHome, "main"))
+		return err == nil && stored.Replicas[replicaB].Address == c.GetAddress("b")
+	}, waitTimeout, 20*time.Millisecond)
 }

@@ -28,7 +28,8 @@ type link struct {
 	lastError         error
 	// trustRoot is the last one that the replica has sent on connection.
 	trustRoot *proof.TrustRoot
-	// revokedSerials is the replica's last registry.NodeHello.RevokedReplicas.
+	// announced and revokedSerials are from the replica's last registry.NodeHello.
+	announced      registry.Cluster
 	revokedSerials []string
 }
 
@@ -38,6 +39,8 @@ type dialer struct {
 	replica    transport.Endpoint
 	cancel     context.CancelFunc
 	connected  bool
+	// failureCount is the number of attempts since the last one that the replica has accepted.
+	failureCount int
 	transport.Dialer
 }
 
@@ -101,7 +104,7 @@ func (m *Multiplexer) connect(runContext, ctx context.Context, link *link, diale
 	var connection *transport.Connection
 	certificate, err := dialer.credential.ParseCertificate()
 	if err == nil {
-		connection, err = dialer.Dial(ctx, m.environment.Network, certificate, dialer.replica)
+		connection, err = dialer.Dial(ctx, m.environment.Network, certificate, m.selectEndpoint(link, dialer))
 	}
 	if err == nil {
 		connection.SetOverloadMonitor(m.environment.Overload)
@@ -126,7 +129,9 @@ func (m *Multiplexer) connect(runContext, ctx context.Context, link *link, diale
 		})
 	}
 	m.applyAndDeliver(func(now time.Duration) {
-		dialer.connected = false
+		if dialer.failureCount++; dialer.connected {
+			dialer.connected, dialer.failureCount = false, 0
+		}
 		if link.connection == connection {
 			m.detachConnection(now, link)
 		}
@@ -160,14 +165,8 @@ func (m *Multiplexer) handleHello(
 		m.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
 	}
 	m.recordRevocations(link, hello.RevokedReplicas)
-	credential := link.current.credential
-	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision &&
-		!slices.Equal(endpoints, credential.Replicas) {
-		credential.Revision = cluster.Revision
-		credential.Replicas = endpoints
-		m.replaceLinks(ctx, now, link.path, credential)
-		m.goroutines.Go(func() { saveAddresses(link.path, cluster, m.environment.Logger) })
-	}
+	link.announced = cluster
+	m.adoptAddresses(ctx, now, link)
 }
 
 func decodeFrames(

@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -61,14 +62,10 @@ func (m *Multiplexer) checkReplica(link *link, connection *transport.Connection)
 // recordRevocations takes the serials that the replica of reporter has sent, and closes the revoked connections.
 func (m *Multiplexer) recordRevocations(reporter *link, reported []string) {
 	reporter.revokedSerials = slices.Compact(slices.Sorted(slices.Values(reported)))
-	var members []*link
-	reportCounts := map[string]int{}
-	for _, member := range m.links {
-		if member.path == reporter.path {
-			members = append(members, member)
-			for _, serial := range member.revokedSerials {
-				reportCounts[serial]++
-			}
+	members, reportCounts := m.listMembers(reporter.path), map[string]int{}
+	for _, member := range members {
+		for _, serial := range member.revokedSerials {
+			reportCounts[serial]++
 		}
 	}
 	name := filepath.Base(reporter.path)
@@ -89,7 +86,7 @@ func (m *Multiplexer) recordRevocations(reporter *link, reported []string) {
 			continue
 		}
 		if err := m.checkReplica(member, member.connection); err != nil {
-			member.revokedSerials = nil
+			member.announced, member.revokedSerials = registry.Cluster{}, nil
 			member.connection.Close(err)
 		}
 	}
