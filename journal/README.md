@@ -177,6 +177,8 @@ All entries, by component:
 | [A revoked administrator stopped all keys through a replica that had missed the revocation](bugs/revoked-administrator-at-returning-replica.md) | **partly open** |
 | [Nodes connected to a revoked replica](bugs/nodes-accept-revoked-replica.md) | fixed |
 | [A stolen witness could point nodes away from both key holders](bugs/witness-redirects-nodes.md) | fixed |
+| [A revoked node still speaks for its validator](bugs/revoked-node-speaks-for-key.md) | **open** |
+| [A stolen replica can forge journal entries](bugs/stolen-replica-forges-journal.md) | **open** |
 | [A CometBFT chain with blocks of over 10 s looked halted between them](bugs/slow-stock-chain-looks-halted.md) | **partly open** |
 | [`key remove` deleted the last copy of a key](bugs/048-last-copy-removed.md) | fixed |
 | [A useless backup replaced a good one](bugs/049-backup-replaced.md) | fixed |
