@@ -22,6 +22,10 @@ const (
 	minRetryPause = 10 * time.Millisecond
 	// durationSmoothingCount is the time constant of checkState.meanCheckDuration, in checks.
 	durationSmoothingCount = 256
+	// Checks that refuse another origin's item again take 1/refusalBudgetDivisor of checkState.checkBudget in a block's
+	// first pass, and as much in its retries. Each may have minRepeatedRefusalCount in any case.
+	refusalBudgetDivisor    = 8
+	minRepeatedRefusalCount = 16
 )
 
 // checkState mirrors the state that an application builds up in CheckTx and resets in Commit. As in CometBFT, the
@@ -46,6 +50,8 @@ type checkState struct {
 	validCount int
 	refused    []*refusal
 	retries    []*item
+	// These count the repeated refusals of other origins' items since Commit.
+	failedRecheckCount, failedRetryCount int
 }
 
 // refusal is due once validCount is outdated, and retryTime has passed.
@@ -59,7 +65,14 @@ func (s *streamPool) resetChecks(blockInterval time.Duration) {
 	s.checkedCount, s.checkTimeout = 0, max(minCheckTimeout, blockInterval/4)
 	s.heldCheckedCount, s.checkBudget = 0, blockInterval*3/4
 	s.checkOrder, s.refused, s.retries = nil, nil, nil
+	s.failedRecheckCount, s.failedRetryCount = 0, 0
 	s.validCount++
+}
+
+// hasRefusalBudget keeps an origin with a less strict application from using up the time for all checks.
+func (s *streamPool) hasRefusalBudget(failedCount int) bool {
+	return failedCount < minRepeatedRefusalCount ||
+		time.Duration(failedCount)*s.meanCheckDuration < s.checkBudget/refusalBudgetDivisor
 }
 
 // isExcluded reports whether proposals no longer wait for a suspended item, which a skipped block may hold. The
@@ -103,7 +116,7 @@ func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (h
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, isRetry := s.findUncheckedItem(), false
-	if next == nil {
+	if next == nil && s.hasRefusalBudget(s.failedRetryCount) {
 		next = s.takeRetry()
 		isRetry = next != nil
 	}
@@ -140,7 +153,10 @@ func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (h
 		for _, stream := range next.streams {
 			s.streamItems[stream] = append(s.streamItems[stream], next)
 		}
-	} else if !isRetry && result.Response.IsErr() && next.local == nil {
+	} else if isRetry {
+		s.failedRetryCount++
+	} else if result.Response.IsErr() && next.local == nil {
+		s.failedRecheckCount += min(int(next.refusalCount), 1)
 		s.refused = append(s.refused, &refusal{item: next, validCount: s.validCount})
 	}
 	s.applyCheck(next, result.Response)
@@ -158,6 +174,7 @@ func (s *streamPool) findUncheckedItem() *item {
 		case next.isRemoved || next.isHeld || next.checkedFor > s.height || s.exceedsLimits(next):
 		case s.isExcluded(next):
 			s.checkOrder = append(s.checkOrder, next)
+		case next.refusalCount > 0 && next.local == nil && !s.hasRefusalBudget(s.failedRecheckCount):
 		case next.refusalCount < promptRetryCount || next.local != nil || s.retriedAt == s.clock:
 			return next
 		}

@@ -323,3 +323,26 @@ func TestRandomSchedulesProposeNoSequenceWithoutItsPredecessor(t *testing.T) {
 	}
 	require.Greater(t, committedCount, 1000)
 }
+
+// Another origin's application is less strict, or that origin is faulty. A check takes 3 ms, and a block a second.
+func TestRefusedBacklogLeavesCheckTimeToOtherOrigins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		application := new(plainApplication)
+		application.refusedPrefix.Store("omitted")
+		node := openNode(t, newOptions(slowApplication{application, 3 * time.Millisecond}))
+		node.deliverStream(listOmitted(3000, 0)...)
+		var lateHeights []int
+		for height := 1; height <= 100; height++ {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			payment := fmt.Sprint("payment", height)
+			if node.SubmitBatch(ctx, toBytes(payment))[0].IsPending() {
+				node.commitBlock(payment)
+			} else {
+				node.commitBlock()
+				lateHeights = append(lateHeights, height)
+			}
+			cancel()
+		}
+		require.LessOrEqual(t, len(lateHeights), omittedPassCount, "lateHeights=%v", lateHeights)
+	})
+}
