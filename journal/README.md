@@ -496,6 +496,7 @@ All entries, by component:
 | [Waiting requests held the memory, and postponed the deadlines of others](bugs/waits-outside-rpc-limits.md) | fixed |
 | [A confirmed backup protected nothing](bugs/backup-without-effect.md) | fixed |
 | [A holder kept the only copy for up to 26 blocks, or until it expired](bugs/holder-keeps-only-copy.md) | fixed |
+| [A faulty owner or peer could fill the pools, or throttle a healthy chain](bugs/faulty-owner-throttles-chain.md) | **partly open** |
 | [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |
 | [An earlier release ran on a migrated home, without its pending transactions](bugs/downgrade-overlooks-pending.md) | fixed |
 | [A healthy chain refused transactions](bugs/healthy-chain-refuses.md) | fixed |

@@ -202,11 +202,17 @@ func (n *testNode) buildProtocols(node *mesh.Mesh) {
 	n.HandleCommit(n.chain.commit)
 }
 
+func (c *testChain) addRecord(origin *testNode, byteCount int, price Price) *record {
+	next := &record{content: make([]byte, byteCount), price: price, origin: origin, submittedAt: c.Now()}
+	_, _ = c.contents.Read(next.content)
+	binary.BigEndian.PutUint32(next.content, uint32(len(c.records)))
+	c.records = append(c.records, next)
+	return next
+}
+
 func (n *testNode) submitNew(byteCount int, price Price) *record {
-	next := &record{content: make([]byte, byteCount), price: price, origin: n, lanes: n.Lanes, submittedAt: n.chain.Now()}
-	_, _ = n.chain.contents.Read(next.content)
-	binary.BigEndian.PutUint32(next.content, uint32(len(n.chain.records)))
-	n.chain.records = append(n.chain.records, next)
+	next := n.chain.addRecord(n, byteCount, price)
+	next.lanes = n.Lanes
 	n.Call(func() {
 		var minPrice Price
 		switch minPrice, next.refusal = n.GetMinPrice(); {

@@ -33,6 +33,7 @@ func New(node *mesh.Mesh, pool Pool, newTransport func(batch.Listener) batch.Tra
 		mesh: node, sites: newSiteTracker(node), unconfirmedSince: mesh.Never,
 		capacity:     capacity{laneCount: 1, concentration: 1, congestedRate: math.Inf(1)},
 		ignoredUntil: map[batch.LaneID]time.Duration{}, bannedUntil: map[chain.Address]time.Duration{},
+		excesses: map[chain.Address]excess{},
 	}
 	table.sites.onRemovedPeer = table.markOwnerGone
 	l := &Lanes{OnBlockLimit: func(int64) {}, table: table, pool: pool}
@@ -60,6 +61,7 @@ func (l *Lanes) IsPaused() bool { return l.table.sites.isPaused }
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
 	l.table.updatePause()
+	l.table.updateWeights()
 	measured := l.table.measureStrain()
 	l.owner.reportLag(measured.ownLag)
 	l.table.capacity.updateRates(measured, l.table.mesh.Now())

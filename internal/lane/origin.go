@@ -69,7 +69,7 @@ func (o *origin) refreshAdmission() {
 		candidates := o.listCandidates()
 		o.updateLaneWait(candidates)
 		if o.isCutOff, o.admissionExpiry = len(candidates) == 0, now+submitPeriod/2; !o.isCutOff {
-			o.lanePrice = max(computeLanePrice(candidates), o.computeHaltPrice(candidates))
+			o.lanePrice = max(o.computeLanePrice(candidates), o.computeHaltPrice(candidates))
 		}
 	}
 }

@@ -196,13 +196,12 @@ func (t *laneTable) drawBestLane(lanes []candidate) (best candidate) {
 	return best
 }
 
-// computeLanePrice returns the price that over a third of the candidates admit. Raising it takes two thirds of
-// the owners.
-func computeLanePrice(candidates []candidate) Price {
-	prices := make([]Price, len(candidates))
+// computeLanePrice returns the price that over a third of the candidates admit, by weight. Raising it takes two thirds
+// of the owners.
+func (t *laneTable) computeLanePrice(candidates []candidate) Price {
+	prices := make([]mesh.Sample[Price], len(candidates))
 	for index, lane := range candidates {
-		prices[index] = lane.queue.MinPrice
+		prices[index] = mesh.Sample[Price]{Value: lane.queue.MinPrice, Power: t.getSampleWeight(lane.laneView)}
 	}
-	slices.Sort(prices)
-	return prices[len(prices)/3]
+	return mesh.FindQuantile(prices, 1.0/3)
 }

@@ -1,9 +1,9 @@
 package lane
 
 import (
-	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
@@ -12,6 +12,8 @@ const (
 	targetLag = 120 * time.Millisecond
 	// maxLagSample bounds what one lane adds to the mean.
 	maxLagSample = time.Second
+	// lowerMedianShare selects the lower of two equal halves.
+	lowerMedianShare = 0.499
 	// The lanes also count as late while blocks take slowInterval of their time, and proposals leave out maxSpreadDelay of
 	// over one lane in heldDivisor. A distant region is then too far behind to show in this node's own lag.
 	slowInterval   = 1.1
@@ -35,7 +37,7 @@ type strain struct {
 
 func (t *laneTable) measureStrain() strain {
 	measured := strain{load: t.measureQuorumLoad()}
-	var lags []float64
+	var lags []mesh.Sample[float64]
 	target := targetLag
 	if !t.capacity.isLosingPace() { // On a shared host, no node's own load shows that the processors are saturated.
 		target = t.mesh.Self.ScaleBackgroundPeriod(target)
@@ -44,41 +46,60 @@ func (t *laneTable) measureStrain() strain {
 	for _, view := range t.listOpenLanes() {
 		// The last sample of an idle lane precedes a burst.
 		if t.mesh.Now()-view.heardAt <= tickInterval && view.Lane.Owner != t.mesh.Self.ID {
-			lags = append(lags, float64(min(view.lag, maxLagSample))/float64(target))
+			lag := float64(min(view.lag, maxLagSample)) / float64(target)
+			lags = append(lags, mesh.Sample[float64]{Value: lag, Power: t.getSampleWeight(view)})
 		}
 	}
-	slices.Sort(lags)
 	for _, lag := range lags {
 		if t.mesh.Self.Slowdown < 1 { // Otherwise the lag is that of the processor, and more lanes would add to it.
-			measured.meanLag += lag / float64(1+len(lags))
+			measured.meanLag += lag.Value / float64(1+len(lags))
 		}
 	}
-	if measured.medianLag = t.findQuorumLag(); len(lags) > 0 {
-		measured.ownLag = lags[(len(lags)-1)/2]
-	}
+	measured.medianLag, measured.ownLag = t.findQuorumLag(), mesh.FindQuantile(lags, lowerMedianShare)
 	if t.isChainWaitingForLanes() {
 		measured.medianLag = max(measured.medianLag, 1/maxDecrease)
 	}
 	return measured
 }
 
-// findQuorumLag returns the highest report of the owners if they are no quorum. Each owner also stands for a part of
-// the power without a lane. An owner cannot go by its own lag, which its own lane does not cause.
+// updateWeights gives each open lane the power that its owner proves, and counts each key once. The best ranked lanes
+// are a sample by power, so each also stands for a part of the power without a lane. Any validator can open a further
+// one.
+func (t *laneTable) updateWeights() {
+	for _, view := range t.views {
+		view.weight = 0
+	}
+	views, isCounted, remainingPower := t.listOpenLanes(), map[chain.Address]bool{}, t.mesh.Self.TotalPower
+	for _, view := range views {
+		for _, stake := range view.stakes {
+			if !isCounted[stake.Validator] {
+				isCounted[stake.Validator], view.weight, remainingPower = true, view.weight+stake.Power, remainingPower-stake.Power
+			}
+		}
+	}
+	t.lanelessPower = max(remainingPower, 0)
+	for index, view := range views[:min(len(views), targetLaneCount)] {
+		part := t.lanelessPower / int64(targetLaneCount-index)
+		view.weight, t.lanelessPower = view.weight+part, t.lanelessPower-part
+	}
+}
+
+// getSampleWeight is for a quantile among some of the lanes, which no single one should decide. It is the same for most
+// lanes, but a validator with little power adds little.
+func (t *laneTable) getSampleWeight(view *laneView) int64 {
+	return max(min(view.weight, t.mesh.Self.TotalPower/maxFollowedCount), 1)
+}
+
+// findQuorumLag returns the highest report of the owners if they are no quorum. An owner cannot go by its own lag,
+// which its own lane does not cause.
 func (t *laneTable) findQuorumLag() float64 {
 	var reports []mesh.Sample[uint8]
-	remainingPower, highest := t.mesh.Self.TotalPower, uint8(0)
+	var highest uint8
 	for _, view := range t.listOpenLanes() {
-		report := mesh.Sample[uint8]{Value: view.header.LagPercent}
-		for _, stake := range view.stakes {
-			report.Power += stake.Power
-		}
-		reports, remainingPower, highest = append(reports, report), remainingPower-report.Power, max(highest, report.Value)
+		reports = append(reports, mesh.Sample[uint8]{Value: view.header.LagPercent, Power: view.weight})
+		highest = max(highest, view.header.LagPercent)
 	}
-	part := max(remainingPower, 0) / int64(max(len(reports), targetLaneCount))
-	for index := range reports {
-		reports[index].Power, remainingPower = reports[index].Power+part, remainingPower-part
-	}
-	reports = append(reports, mesh.Sample[uint8]{Value: highest, Power: max(remainingPower, 0)})
+	reports = append(reports, mesh.Sample[uint8]{Value: highest, Power: t.lanelessPower})
 	return float64(mesh.FindQuantile(reports, mesh.QuorumShare)) / 100
 }
 

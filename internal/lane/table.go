@@ -64,8 +64,8 @@ type laneView struct {
 	isBehind, isOwnerGone bool
 	// clockOffset is the lowest difference between a batch's arrival and its SealedAt, and lag the last one's excess.
 	clockOffset, lag time.Duration
-	// excessBytes is what the lane has sealed beyond rateTolerance.
-	excessBytes int
+	// weight is the power for which the lane's reports count, as of the last updateWeights.
+	weight int64
 	// outstandingBytes have been submitted by this node, which prefers other lanes until avoidedUntil.
 	outstandingBytes int
 	avoidedUntil     time.Duration
@@ -83,6 +83,12 @@ func computeHeartbeat(header batchHeader, entries []Entry) time.Duration {
 	return busyHeartbeat
 }
 
+// excess is what a validator's lanes have sealed beyond rateTolerance, as of updatedAt.
+type excess struct {
+	byteCount int
+	updatedAt time.Duration
+}
+
 // laneTable decides which lanes a node follows. The owner and the origin share it.
 type laneTable struct {
 	mesh      *mesh.Mesh
@@ -93,8 +99,12 @@ type laneTable struct {
 	views        []*laneView
 	ignoredUntil map[batch.LaneID]time.Duration
 	bannedUntil  map[chain.Address]time.Duration
-	provenHeight int64
-	recoveredAt  time.Duration
+	// excesses goes by validator, since an owner can open any number of lanes in turn.
+	excesses map[chain.Address]excess
+	// lanelessPower is the power for which no lane stands.
+	lanelessPower int64
+	provenHeight  int64
+	recoveredAt   time.Duration
 	// followedAt is the last updatePause at which the node followed any lane, or zero.
 	followedAt time.Duration
 	// unconfirmedSince is when the node added its oldest record that lacks a backup, or mesh.Never.
@@ -245,6 +255,11 @@ func (t *laneTable) expireLanes() {
 	now := t.mesh.Now()
 	maps.DeleteFunc(t.ignoredUntil, func(_ batch.LaneID, until time.Duration) bool { return until <= now })
 	maps.DeleteFunc(t.bannedUntil, func(_ chain.Address, until time.Duration) bool { return until <= now })
+	for validator := range t.excesses {
+		if t.excesses[validator] = t.drainExcess(validator); t.excesses[validator].byteCount == 0 {
+			delete(t.excesses, validator)
+		}
+	}
 	for _, view := range slices.Clone(t.views) {
 		if now-view.heardAt > dropTimeout {
 			t.dropLane(view.Lane)
@@ -252,13 +267,37 @@ func (t *laneTable) expireLanes() {
 	}
 }
 
-// recordBatch returns an error if the lane exceeds its rate by more than an honest owner can.
+// drainExcess returns what remains of the validator's excess. None drains in a halt, in which the lanes get no credit.
+func (t *laneTable) drainExcess(validator chain.Address) excess {
+	now, known := t.mesh.Now(), t.excesses[validator]
+	if !t.capacity.isHalted(now) || max(t.sites.estimatePeerHeight(), t.provenHeight) > t.capacity.commit.Height {
+		maxRate := rateTolerance * t.capacity.getConfiguredRate() / float64(t.capacity.laneCount)
+		known.byteCount = max(known.byteCount-int(maxRate*(now-known.updatedAt).Seconds()), 0)
+	}
+	return excess{known.byteCount, now}
+}
+
+// chargeOwner returns an error if the lane's validator exceeds its rate by more than an honest owner can. The validator
+// then gets no new lane for dropTimeout.
+func (t *laneTable) chargeOwner(view *laneView, byteCount int) error {
+	if byteCount == 0 {
+		return nil
+	}
+	charged := t.drainExcess(view.validator)
+	charged.byteCount += byteCount
+	if limit := maxSavedBlockCount*t.capacity.commit.CapacityBytes + batch.MaxBodyBytes; charged.byteCount > limit {
+		t.bannedUntil[view.validator] = max(t.bannedUntil[view.validator], t.mesh.Now()+dropTimeout)
+		return fmt.Errorf("lane exceeds its rate by %d bytes, limit is %d", charged.byteCount, limit)
+	}
+	t.excesses[view.validator] = charged
+	return nil
+}
+
+// recordBatch returns the error of chargeOwner.
 func (t *laneTable) recordBatch(view *laneView, header batchHeader, entries []Entry) error {
 	now, byteCount := t.mesh.Now(), sumBytes(entries)
-	maxRate := rateTolerance * t.capacity.getConfiguredRate() / float64(t.capacity.laneCount)
-	view.excessBytes = max(view.excessBytes-int(maxRate*(now-view.heardAt).Seconds()), 0) + byteCount
-	if limit := maxSavedBlockCount*t.capacity.commit.CapacityBytes + batch.MaxBodyBytes; view.excessBytes > limit {
-		return fmt.Errorf("lane exceeds %.0f bytes/s by %d bytes, limit is %d", maxRate, view.excessBytes, limit)
+	if err := t.chargeOwner(view, byteCount); err != nil {
+		return err
 	}
 	offset := now - header.SealedAt
 	divisor := time.Duration(driftDivisor)

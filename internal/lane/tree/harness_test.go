@@ -140,7 +140,7 @@ func (m *member) HandleLaneFault(lane batch.LaneID, reason error) { m.laneFaults
 func (m *member) HandleReplicaTips(batch.LaneID) {}
 
 func (m *member) HandleSubmission(lane batch.LaneID, _ bool, route batch.Route, payload []byte) {
-	m.SendReply(lane, route, payload)
+	m.SendReply(lane, route, payload[:min(len(payload), maxReplyBytes)])
 }
 
 func (m *member) HandleReply(_ batch.LaneID, payload []byte) {

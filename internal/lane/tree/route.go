@@ -18,6 +18,8 @@ const (
 	maxRouteHopCount = 32
 	// maxQueuedBytes bounds a peer's unacknowledged bytes, above which routed messages are dropped.
 	maxQueuedBytes = 2 << 20
+	// maxReplyBytes bounds what a peer can send along a route that it chooses.
+	maxReplyBytes = 256
 	// A submission of minDirectBytes takes a connection to the owner, if there is one. Parents are few, so a burst would
 	// otherwise wait for the congestion windows of a few distant connections.
 	minDirectBytes = 4 << 10
@@ -80,7 +82,9 @@ func (t *Trees) forwardSubmission(followed *lane, isStaked bool, route batch.Rou
 			nextHop = owner
 		}
 	}
-	return nextHop != nil &&
+	// Anyone can connect without power. Such submissions leave the rest of the queue to validators, and follow the
+	// cursors that wait for the window.
+	return nextHop != nil && len(payload) <= batch.MaxBodyBytes && (isStaked || nextHop.HasWindow()) &&
 		t.sendRoutedMessage(nextHop, []byte{kindSubmission, followed.alias, encodeBool(isStaked)}, route, payload)
 }
 
@@ -113,6 +117,9 @@ func (t *Trees) handleReply(source *edge, message []byte) error {
 	route, payload, err := cutRoute(message)
 	if err != nil {
 		return err
+	}
+	if len(payload) > maxReplyBytes {
+		return fmt.Errorf("reply has %d bytes, limit is %d", len(payload), maxReplyBytes)
 	}
 	if len(route) == 0 {
 		t.listener.HandleReply(source.lane.Lane, payload)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
 	"github.com/haltsafe/haltsafe/internal/mesh"
+	"github.com/haltsafe/haltsafe/internal/mesh/meshtest"
 )
 
 func newLineCluster(t testing.TB, nodeCount int) *cluster {
@@ -197,6 +198,7 @@ func TestDisconnectPeerForInvalidMessage(t *testing.T) {
 		"unknown alias":  func(*batch.Batch) []byte { return []byte{kindRefusal, 1} },
 		"truncated":      func(*batch.Batch) []byte { return []byte{kindSubscription, 0, 1} },
 		"invalid route":  func(*batch.Batch) []byte { return []byte{kindSubmission, 0, routeHopBytes} },
+		"large reply":    func(*batch.Batch) []byte { return append([]byte{kindReply}, make([]byte, 3+maxReplyBytes)...) },
 		"repeated alias": func(*batch.Batch) []byte { return make([]byte, 2+laneIDBytes) },
 		"large credential": func(*batch.Batch) []byte {
 			return append([]byte{kindAnnouncement, 1}, make([]byte, laneIDBytes+MaxCredentialBytes+1)...)
@@ -262,6 +264,29 @@ func TestRouteSubmissionAroundCutLinkToOwner(t *testing.T) {
 	origin.Call(func() { origin.SendSubmission(id, []byte("payload")) })
 	if c.Run(100 * time.Millisecond); len(origin.replies) != 1 {
 		t.Fatalf("replies are %q, expected one", origin.replies)
+	}
+}
+
+func TestFloodWithoutPowerDisplacesNoSubmissionOfAValidator(t *testing.T) {
+	c := newGraphCluster(t, 3, [2]int{0, 1}, [2]int{1, 2})
+	owner, relay, validator, flooder := c.members[0], c.members[1], c.members[2], c.addMember(meshtest.NodeOptions{})
+	c.Connect(flooder.Node, relay.Node, nearRoundTrip)
+	id := owner.startLane(100)
+	c.Run(3 * time.Second)
+	owner.DownlinkRate = 5e6
+	const submissionCount = 50
+	arrivalCount := 0
+	owner.interceptMessage = func(_ *mesh.Peer, message []byte) bool {
+		arrivalCount += int(encodeBool(bytes.HasSuffix(message, []byte("payload"))))
+		return false
+	}
+	for range submissionCount {
+		flooder.Call(func() { flooder.SendSubmission(id, make([]byte, 256<<10)) })
+		validator.Call(func() { validator.SendSubmission(id, []byte("payload")) })
+		c.Run(10 * time.Millisecond)
+	}
+	if c.Run(2 * time.Second); arrivalCount != submissionCount {
+		t.Fatalf("arrivalCount is %d, expected %d", arrivalCount, submissionCount)
 	}
 }
 
