@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/execution/executionpb"
 )
@@ -19,14 +22,34 @@ const (
 	// maxQueuedPoolItems bounds what awaits verification. The excess is dropped, and sent again by
 	// its origin after the next block.
 	maxQueuedPoolItems = 4096
+	// The claims of a height are repeated after minRepeatInterval, plus repeatIntervalPerClaim for each. That doubles up
+	// to maxRepeatExponent times within a round.
+	minRepeatInterval      = 250 * time.Millisecond
+	repeatIntervalPerClaim = time.Millisecond
+	maxRepeatExponent      = 4
 )
 
-// PoolGossip carries claims and evidence from their origin to the next proposers, once per block
-// until they commit. The traffic is linear in the number of items; flooding would be quadratic.
+// PoolGossip carries claims and evidence from their origin to the next proposers, until they commit. The traffic is
+// linear in the number of items; flooding would be quadratic.
+//
+// A key with a halt proof misses a block if its claim commits later than the others, so claims are also repeated
+// within a height: at a launch the first copy can precede the routes.
 type PoolGossip struct {
 	executor *Executor
 	send     func(to chain.Address, payload []byte)
 	received chan func(*chain.State) error
+	round    atomic.Int32
+	// The remaining fields belong to Run. sentClaims has what each proposer was sent since passStart.
+	sentClaims  map[sentClaim]bool
+	passStart   time.Time
+	passHeight  int64
+	passRound   int32
+	repeatCount int
+}
+
+type sentClaim struct {
+	proposer chain.Address
+	claim    *chain.Claim
 }
 
 // NewPoolGossip returns the pool's network side. send delivers a payload, best effort, to
@@ -79,8 +102,16 @@ func (g *PoolGossip) enqueueItem(add func(*chain.State) error) {
 	}
 }
 
+// SetRound reports the round that the node has entered. It does not block.
+func (g *PoolGossip) SetRound(round int32) {
+	if g.round.Swap(round) != round {
+		g.executor.pool.forwardSignal.Send()
+	}
+}
+
 // Run verifies received items and forwards local ones until ctx ends.
 func (g *PoolGossip) Run(ctx context.Context) error {
+	var repeatTime <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -91,37 +122,73 @@ func (g *PoolGossip) Run(ctx context.Context) error {
 				g.executor.config.Logger.Debug("refused a claim or evidence from a peer", "error", err)
 			}
 		case <-g.executor.pool.forwardSignal:
-			g.forwardLocalItems()
+			repeatTime = g.forwardLocalItems(true)
+		case <-repeatTime:
+			repeatTime = g.forwardLocalItems(false)
 		}
 	}
 }
 
-func (g *PoolGossip) forwardLocalItems() {
-	pool, message := g.executor.pool, &executionpb.PoolMessage{Version: poolMessageVersion}
-	for _, claim := range listItems(pool, pool.claims, true, maxPoolMessageItems) {
-		message.Claims = append(message.Claims, claim.ToProto())
+// forwardLocalItems sends each upcoming proposer the claims that it has not had in this pass. It returns the timer of
+// the next pass, or nil without a claim.
+func (g *PoolGossip) forwardLocalItems(includesEvidence bool) <-chan time.Time {
+	pool, state, round := g.executor.pool, g.executor.State(), g.round.Load()
+	claims := listItems(pool, pool.claims, true, MaxBlockClaims)
+	isNewHeight, isNewRound := state.Height != g.passHeight, round != g.passRound
+	if isNewHeight || isNewRound || len(claims) == 0 {
+		g.passHeight, g.passRound, g.repeatCount = state.Height, round, 0
 	}
-	for _, evidence := range pool.listLocalEvidence(maxPoolMessageItems) {
-		message.Evidence = append(message.Evidence, evidence.Bytes())
+	interval := minRepeatInterval + time.Duration(len(claims))*repeatIntervalPerClaim
+	if isNewHeight || time.Since(g.passStart) >= interval<<g.repeatCount {
+		g.sentClaims, g.passStart = map[sentClaim]bool{}, time.Now()
+		if !includesEvidence {
+			g.repeatCount = min(g.repeatCount+1, maxRepeatExponent)
+		}
 	}
-	if len(message.Claims)+len(message.Evidence) == 0 {
-		return
+	var evidence [][]byte
+	if includesEvidence {
+		for _, item := range pool.listLocalEvidence(maxPoolMessageItems) {
+			evidence = append(evidence, item.Bytes())
+		}
 	}
-	payload := chain.MustMarshal(message)
-	for _, proposer := range listUpcomingProposers(g.executor.State()) {
-		g.send(proposer, payload)
+	if len(claims)+len(evidence) > 0 {
+		for _, proposer := range listUpcomingProposers(state, round) {
+			g.sendItems(proposer, claims, evidence)
+		}
+	}
+	if len(claims) == 0 {
+		return nil
+	}
+	return time.After(interval<<g.repeatCount - time.Since(g.passStart))
+}
+
+func (g *PoolGossip) sendItems(proposer chain.Address, claims []*chain.Claim, evidence [][]byte) {
+	var unsent []*chainpb.Claim
+	for _, claim := range claims {
+		if key := (sentClaim{proposer, claim}); !g.sentClaims[key] {
+			g.sentClaims[key], unsent = true, append(unsent, claim.ToProto())
+		}
+	}
+	for len(unsent)+len(evidence) > 0 {
+		count := min(len(unsent), maxPoolMessageItems)
+		message := &executionpb.PoolMessage{Version: poolMessageVersion, Claims: unsent[:count], Evidence: evidence}
+		g.send(proposer, chain.MustMarshal(message))
+		unsent, evidence = unsent[count:], nil
 	}
 }
 
-// listUpcomingProposers covers the undecided height, whose block may already exist, and the first
-// three rounds of the next one, whose proposers may be absent.
-func listUpcomingProposers(state *chain.State) []chain.Address {
-	proposers := []chain.Address{state.Validators.At(state.Validators.ProposerAt(0)).Address}
-	for round := range int32(3) {
-		if address := state.NextValidators.At(state.NextValidators.ProposerAt(round)).Address; !slices.Contains(proposers,
-			address) {
-			proposers = append(proposers, address)
+// listUpcomingProposers covers three rounds of the undecided height, whose block may already exist, and the first three
+// of the next one. Their proposers may be absent.
+func listUpcomingProposers(state *chain.State, round int32) (proposers []chain.Address) {
+	addProposers := func(validators *chain.ValidatorSet, firstRound int32) {
+		for offset := range int32(3) {
+			address := validators.At(validators.ProposerAt(firstRound + offset)).Address
+			if !slices.Contains(proposers, address) {
+				proposers = append(proposers, address)
+			}
 		}
 	}
+	addProposers(state.Validators, round)
+	addProposers(state.NextValidators, 0)
 	return proposers
 }

@@ -2,10 +2,12 @@ package execution_test
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -133,7 +135,10 @@ func TestForwardItemsToProposersUntilCommitted(t *testing.T) {
 		if !isLossy.Load() {
 			assert.NoError(t, receiver.HandleMessage(payload))
 		}
-		recipients <- to
+		select {
+		case recipients <- to:
+		default:
+		}
 	})
 	state := origin.State()
 	require.NoError(t, origin.SubmitClaim(newClaim(network, state, 0)))
@@ -159,6 +164,62 @@ func TestForwardItemsToProposersUntilCommitted(t *testing.T) {
 	block := origin.ProposeBlock(t)
 	require.Empty(t, block.Claims)
 	require.Empty(t, block.Evidence)
+}
+
+// claimCounter counts the copies of each claim that each proposer is sent.
+type claimCounter struct {
+	mutex  sync.Mutex
+	counts map[chain.Address]map[string]int
+}
+
+func (c *claimCounter) countMessage(to chain.Address, payload []byte) {
+	var message executionpb.PoolMessage
+	if message.UnmarshalVT(payload) != nil || len(message.Claims) > 64 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts[to] == nil {
+		c.counts[to] = map[string]int{}
+	}
+	for _, claim := range message.Claims {
+		c.counts[to][string(chain.MustMarshal(claim))]++
+	}
+}
+
+// listCounts returns the number of copies of each claim that proposer has been sent.
+func (c *claimCounter) listCounts(proposer chain.Address) []int {
+	synctest.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Values(c.counts[proposer]))
+}
+
+func TestForwardEveryClaimOnceAndRepeatItWithinHeight(t *testing.T) {
+	const claimCount = 150
+	synctest.Test(t, func(t *testing.T) {
+		network := executiontest.NewNetwork(t, 0, slices.Repeat([]int64{10}, claimCount)...)
+		origin := network.StartNode(t, executiontest.Options{})
+		counter, state := &claimCounter{counts: map[chain.Address]map[string]int{}}, origin.State()
+		gossip := execution.NewPoolGossip(origin.Executor, counter.countMessage)
+		go func() { assert.NoError(t, gossip.Run(t.Context())) }()
+		requireCopies := func(round int32, copyCount int) {
+			t.Helper()
+			proposer := state.Validators.At(state.Validators.ProposerAt(round)).Address
+			require.Equal(t, slices.Repeat([]int{copyCount}, claimCount), counter.listCounts(proposer))
+		}
+		for index := range claimCount {
+			require.NoError(t, origin.SubmitClaim(newClaim(network, state, index)))
+			synctest.Wait()
+		}
+		requireCopies(3, 1)
+		time.Sleep(500 * time.Millisecond)
+		requireCopies(3, 2)
+		gossip.SetRound(5)
+		requireCopies(7, 1)
+		time.Sleep(time.Minute)
+		require.Less(t, counter.listCounts(state.Validators.At(state.Validators.ProposerAt(7)).Address)[0], 15)
+	})
 }
 
 func FuzzHandlePoolMessage(f *testing.F) {

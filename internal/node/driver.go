@@ -125,6 +125,7 @@ func (n *node) runEffect(effect core.Effect) {
 		n.height.RoundCertificate = effect.Certificate
 		n.network.SetRound(effect.Round)
 		n.pool.SetRound(effect.Round)
+		n.poolGossip.SetRound(effect.Round)
 		n.publishView()
 		n.env.Logger.Debug(
 			"entered round",

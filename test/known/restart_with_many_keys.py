@@ -1,4 +1,3 @@
-# Expected failure (race): a key missed \d+ blocks
 """All replicas restart on a live chain, and one node has 400 keys, whose claims it must forward. CONTROL=1 uses 60 keys."""
 from harness.native import *
 
