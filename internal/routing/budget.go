@@ -32,6 +32,9 @@ const (
 	classBroadcast
 	// classLiveBroadcast is a broadcast while no halt proof can complete, so that no veto depends on it.
 	classLiveBroadcast
+	// classLiveReserve is one budget for all validators whose classLiveBroadcast is used up. It carries the collections
+	// of grants, of which one takes up to 26 tokens at 1,000 validators.
+	classLiveReserve
 	// classVeto is the flood of a veto. A node sends about 12 a second for a few seconds after it has met a clone.
 	classVeto
 )
@@ -48,6 +51,7 @@ var (
 	}
 	outsiderLimits = [...]limit{
 		classDirected: {20, 200}, classBroadcast: {2, 20}, classLiveBroadcast: {0.25, 8}, classVeto: {1, 16},
+		classLiveReserve: {6, 64},
 	}
 )
 
@@ -105,6 +109,9 @@ func (r *Router) selectBudget(class class, from *mesh.Peer, message *signedMessa
 	hasRoom := len(processes) < maxNodesPerValidator || r.mesh.Now()-processes[0].heardAt > processTimeout
 	if (index >= 0 || hasRoom) && class != classLiveBroadcast {
 		key.node = message.origin.Node
+	}
+	if class == classLiveBroadcast && !key.mayBeReplayed && !r.canAfford(key, from, computeCost(message)) {
+		return budgetKey{class: classLiveReserve}
 	}
 	return key
 }

@@ -322,13 +322,37 @@ func TestChallengeRefusedOnLiveChainArrivesOnceItStalls(t *testing.T) {
 	c := newLine(t, 2, []int{0}, []int{1})
 	collector, receiver := c.nodes[0], c.nodes[1]
 	receiver.SetChainLive(true)
-	for range 20 {
+	for range 12 + memberLimits[classLiveBroadcast].burst + outsiderLimits[classLiveReserve].burst {
 		c.sendMessage(collector, RecoveryTopic, chain.Address{}, "earlier")
 	}
 	c.sendMessage(collector, RecoveryTopic, chain.Address{}, "challenge")
 	c.expectDelivery(500*time.Millisecond, "challenge", collector)
 	receiver.SetChainLive(false)
 	c.expectDelivery(500*time.Millisecond, "challenge", collector, receiver)
+}
+
+// The sizes are those of 1,000 validators: two challenges, each with a bundle for its quorum and one for late answers.
+func TestLiveChainCarriesCollectionOfGrantsButNoFloodOfAllValidators(t *testing.T) {
+	c := newLine(t, 3, []int{0}, []int{1}, []int{2})
+	for _, n := range c.nodes {
+		n.SetChainLive(true)
+	}
+	for index, kibibytes := range []int{96, 150, 175, 44, 98, 123} {
+		payload := fmt.Sprint(index, string(make([]byte, kibibytes<<10)))
+		c.sendMessage(c.nodes[0], RecoveryTopic, chain.Address{}, payload)
+		c.expectDelivery(300*time.Millisecond, payload, c.nodes...)
+	}
+	for range 90 {
+		c.sendMessage(c.nodes[0], RecoveryTopic, chain.Address{}, "flood")
+		c.sendMessage(c.nodes[2], RecoveryTopic, chain.Address{}, "flood")
+	}
+	c.Network.Run(50 * time.Millisecond)
+	limit := 2*memberLimits[classLiveBroadcast].burst + outsiderLimits[classLiveReserve].burst
+	if count := c.nodes[1].countReceived("flood"); count > limit {
+		t.Errorf("%d flooded messages have arrived, expected at most %d", count, limit)
+	}
+	c.sendMessage(c.nodes[1], RecoveryTopic, chain.Address{}, "challenge")
+	c.expectDelivery(50*time.Millisecond, "challenge", c.nodes...)
 }
 
 func TestReplayedMessagesLeaveBudgetOfTheirOrigin(t *testing.T) {
