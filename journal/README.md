@@ -49,6 +49,7 @@ All entries, by component:
 | [Custody claims and migration](decisions/custody-claims.md) | current |
 | [Announcements: a veto that repeats until the next claim](decisions/announcements.md) | current |
 | [Round windows: a proof against clones](decisions/round-windows.md) | current |
+| [Shorter windows, requested in ranges](decisions/window-ranges.md) | current |
 | [The halt proof](decisions/halt-proof.md) | partly superseded by [recovery-thresholds](decisions/recovery-thresholds.md) |
 | [Proving a height to a replica](decisions/height-proofs.md) | current |
 | [Migrating 600 keys on a live chain](decisions/large-migration.md) | current |
@@ -85,7 +86,10 @@ All entries, by component:
 | [A key misses blocks while two replicas run](bugs/024-silent-replica.md) | **open** |
 | [Keys miss blocks of the main job](bugs/missed-vote-in-main-job.md) | **open** |
 | [A bare quorum on slow links resumes after over 30 s](bugs/windows-delay-slow-resumption.md) | **open** |
-| [A distant key misses blocks that commit in round 3 or later](bugs/distant-key-misses-late-rounds.md) | **open** |
+| [A distant key misses blocks that commit in round 3 or later](bugs/distant-key-misses-late-rounds.md) | fixed |
+| [A live migration misses a block, since the source has the target's window](bugs/source-takes-window-of-target.md) | fixed |
+| [Collections of grants exceed a live chain's budget for broadcasts](bugs/grants-exceed-broadcast-budget.md) | fixed |
+| [Claims reach the proposer a block late](bugs/late-claims.md) | fixed |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
 | [A home from before its chain let a key sign a reused chain ID](bugs/home-that-names-no-chain.md) | **partly open** |
 | [Eight ways in which a clone stayed unfenced beside its original](bugs/clone-outlasts-veto.md) | **partly open** |

@@ -1,4 +1,3 @@
-# Expected failure (race): the distant key missed \d+ of
 """A node with 7 of 26 equal keys is down, so some heights reach round 3. One key's node is DELAY_MS (one way) from the others.
 
 CONTROL=1 keeps that node running. LINK=signer delays the key's connection to its signer instead.

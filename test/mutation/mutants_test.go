@@ -255,7 +255,7 @@ var mutants = []mutant{
 	},
 	{
 		"attesters refuse no grant",
-		[]edit{{safety + "/attesterstate.go", "range s.listUnstoredGrants(challenge.Grants)", "range challenge.Grants[:0]"}},
+		[]edit{{safety + "/attesterstate.go", "s.listUnstoredGrants(challenge.Grants)", "challenge.Grants[:0]"}},
 		simulator, "CloneThatHearsNoVeto", doubleSignature,
 	},
 	{"no lock rule in the signer", []edit{noSignerLockRule}, simulator, "QuickSeeds", ": broken lock: "},

@@ -42,3 +42,14 @@ func TestRoundWindows(t *testing.T) {
 		{"a window ends only by its holder's votes", "SKIP_NEEDS_GRANT", stall},
 	})
 }
+
+func TestGrantStore(t *testing.T) {
+	const twoProcessesInWindow = "counted["
+	runChecks(t, "grantstore", []modelCheck{
+		{"ranges in any order", "", holds},
+		{"the rest of a refused range is granted", "PROBE_RANGE_OUTLASTS_REFUSAL", "refusal_end"},
+		{"a dropped window is open", "DROPPED_WINDOW_IS_OPEN", twoProcessesInWindow},
+		{"a dropped height is open", "DROPPED_HEIGHT_IS_OPEN", twoProcessesInWindow},
+		{"a refusal covers no earlier window", "REFUSAL_OF_ONE_WINDOW", twoProcessesInWindow},
+	})
+}

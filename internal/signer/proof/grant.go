@@ -27,8 +27,8 @@ func VerifyGrants(height *Height, validator chain.Address, encoded []byte) (gran
 		requests = listGrantRequests(height.number, decoded.entries[0].Source, validator)
 	}
 	for _, request := range requests[:min(len(requests), maxChallengeGrants)] {
-		for offset, covered := range request.ListCovered() {
-			entries := decoded.selectValid(NewGrantFilter(request.Grant, covered))
+		for _, covered := range request.ListCovered() {
+			entries, offset := decoded.selectValid(NewGrantFilter(height.number, covered)), int(covered.Height-height.number)
 			if decoded.attesters.sets[offset].HasQuorum(decoded.attesters.sumPowers(entries, offset).SumAttested()) {
 				grants = append(grants, &Grant{covered})
 			}
@@ -51,23 +51,23 @@ func (s *AttesterSet) JudgeGrant(entries []Entry) Verdict {
 // SumPower returns that of the authors of entries that hold their key at the height.
 func (s *AttesterSet) SumPower(entries []Entry) int64 { return s.sumPowers(entries, 0).SumAttested() }
 
-// NewGrantFilter returns the test of whether an entry's author has stored covered, one of requested.ListCovered.
-func NewGrantFilter(requested, covered protocol.Grant) func(Entry) bool {
-	isAnswer := NewGrantAnswerFilter(requested)
-	isRefused := memoizeByPending(func(entry Entry) bool {
-		return slices.ContainsFunc(entry.Pending, covered.ToRefusal().IsSameClaim)
-	})
+// NewGrantFilter returns the test of whether the author of an entry of height has stored grant.
+func NewGrantFilter(height int64, grant protocol.Grant) func(Entry) bool {
+	isAnswer := NewGrantAnswerFilter(height, grant)
+	isRefused := memoizeByPending(func(entry Entry) bool { return slices.ContainsFunc(entry.Pending, grant.IsRefusedBy) })
 	return func(entry Entry) bool { return isAnswer(entry) && !isRefused(entry) }
 }
 
-// NewGrantAnswerFilter returns the test of whether an entry's challenge requests grant.
-func NewGrantAnswerFilter(grant protocol.Grant) func(Entry) bool {
+// NewGrantAnswerFilter returns the test of whether the challenge of an entry of height requests grant.
+func NewGrantAnswerFilter(height int64, grant protocol.Grant) func(Entry) bool {
 	results := map[*proofpb.Challenge]bool{}
+	isCovering := func(request protocol.GrantRequest) bool {
+		return request.Target == grant.Target && request.Contains(grant.Window)
+	}
 	return func(entry Entry) bool {
 		result, found := results[entry.Source]
 		if !found {
-			result = slices.ContainsFunc(listGrantRequests(grant.Height, entry.Source, grant.Validator),
-				func(request protocol.GrantRequest) bool { return request.Grant == grant })
+			result = slices.ContainsFunc(listGrantRequests(height, entry.Source, grant.Validator), isCovering)
 			results[entry.Source] = result
 		}
 		return result
@@ -89,8 +89,9 @@ func listGrantRequests(
 func DecodeGrantRequests(height int64, request *proofpb.AttestationRequest) (requests []protocol.GrantRequest) {
 	for _, wire := range request.GetGrants() {
 		var decoded protocol.GrantRequest
-		decoded.Window = protocol.Window{Height: height, Index: wire.GetWindowIndex()}
-		if chain.CopyExact("validator", decoded.Validator[:], request.GetValidator()) == nil &&
+		decoded.First = protocol.Window{Height: height, Index: wire.GetWindowIndex()}
+		decoded.LaterCount, decoded.CoversNextHeight = wire.GetLaterWindowCount(), wire.GetCoversNextHeight()
+		if decoded.IsValid() && chain.CopyExact("validator", decoded.Validator[:], request.GetValidator()) == nil &&
 			chain.CopyExact("target", decoded.Target[:], wire.GetTarget()) == nil &&
 			chain.CopyExact("signature", decoded.Signature[:], wire.GetSignature()) == nil {
 			requests = append(requests, decoded)
@@ -101,31 +102,29 @@ func DecodeGrantRequests(height int64, request *proofpb.AttestationRequest) (req
 
 // addGrants adds to the record the requested grants that their validators have signed, and rejects the others.
 func (c *Challenge) addGrants(height *Height) {
-	var requested, candidates []protocol.Grant
+	var requested, candidates []protocol.GrantRequest
 	var checks []chain.SignatureCheck
 	for _, wire := range c.wire.Requests {
 		for _, request := range DecodeGrantRequests(height.number, wire) {
-			requested = append(requested, request.Grant)
+			requested = append(requested, request)
 			if key, isKnown := height.getKeys()[request.Validator]; isKnown {
 				signBytes := request.SignBytes(height.chainID, height.genesisHash)
 				checks = append(checks, chain.SignatureCheck{Key: key, SignBytes: signBytes, Signature: request.Signature})
-				candidates = append(candidates, request.Grant)
+				candidates = append(candidates, request)
 			}
 		}
 	}
-	isSigned := map[protocol.Grant]bool{}
+	isSigned := map[protocol.GrantRequest]bool{}
 	for index, isValid := range height.signatures.verifyBatch(checks) {
 		if isValid {
 			isSigned[candidates[index]] = true
 		}
 	}
-	for _, grant := range requested {
-		for _, covered := range grant.ListCovered() {
-			if isSigned[grant] {
-				c.record.Grants = append(c.record.Grants, covered)
-			} else {
-				c.rejectedClaims = append(c.rejectedClaims, covered.ToRefusal())
-			}
+	for _, request := range requested {
+		if isSigned[request] {
+			c.record.Grants = append(c.record.Grants, request.ListCovered()...)
+		} else {
+			c.rejectedClaims = append(c.rejectedClaims, protocol.ListRefusals(request.ListCovered())...)
 		}
 	}
 }

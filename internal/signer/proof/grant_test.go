@@ -1,6 +1,7 @@
 package proof_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -9,13 +10,17 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-func (c *haltedChain) newGrant(process uint64) protocol.Grant {
-	return protocol.Grant{
-		Validator: c.requester.Validator.Address(), Window: protocol.Window{Height: c.GetHeight(), Index: 1},
-		Target: protocol.NewGrantTarget(c.requester.ClusterID, [protocol.MaxReplicas]uint64{process, process, process}),
+// newGrant requests windows 1 and 2 of the height and of the next.
+func (c *haltedChain) newGrant(process uint64) protocol.GrantRequest {
+	first := protocol.Window{Height: c.GetHeight(), Index: 1}
+	return protocol.GrantRequest{
+		Validator:   c.requester.Validator.Address(),
+		WindowRange: protocol.WindowRange{First: first, LaterCount: 1, CoversNextHeight: true},
+		Target:      protocol.NewGrantTarget(c.requester.ClusterID, [protocol.MaxReplicas]uint64{process, process, process}),
 	}
 }
 
@@ -34,11 +39,13 @@ func TestGrantNeedsQuorumThatAnswersAndDoesNotRefuse(t *testing.T) {
 	foreign.Validator = c.State.Validators.At(1).Address
 	c.challenge = c.NewGrantChallenge(c.requester.Validator, grant, rival, foreign)
 	refusing := c.newAttestation(protocol.StateRestored, 0)
-	refusing.Pending = []protocol.PendingClaim{rival.ToRefusal(), grant.ListCovered()[1].ToRefusal()}
+	refusing.Pending = []protocol.PendingClaim{
+		rival.ListCovered()[1].ToRefusal(), grant.ListCovered()[2].ToRefusal(), foreign.ListCovered()[3].ToRefusal(),
+	}
 
 	grants, err := c.verifyGrants(c.attest(continuous, 0, 0, 1), c.Attest(c.challenge, refusing, 2))
 	require.NoError(t, err)
-	require.Equal(t, []protocol.Grant{grant, rival.ListCovered()[1]}, grants)
+	require.Equal(t, slices.Concat(grant.ListCovered()[:2], grant.ListCovered()[3:], rival.ListCovered()[2:]), grants)
 
 	for name, third := range map[string][]proof.Entry{
 		"absent":            nil,
@@ -67,7 +74,7 @@ func TestGrantOfNextHeightNeedsQuorumOfItsValidators(t *testing.T) {
 	c.challenge = c.NewGrantChallenge(c.requester.Validator, c.newGrant(1))
 	grants, err := c.verifyGrants(c.attest(continuous, 0))
 	require.NoError(t, err)
-	require.Equal(t, []protocol.Grant{c.newGrant(1)}, grants)
+	require.Equal(t, c.newGrant(1).ListCovered()[:2], grants)
 }
 
 func TestChallengeRefusesGrantThatItsValidatorHasNotSigned(t *testing.T) {
@@ -81,11 +88,47 @@ func TestChallengeRefusesGrantThatItsValidatorHasNotSigned(t *testing.T) {
 
 	challenge, err := proof.VerifyChallenge(c.height, chain.MustMarshal(wire))
 	require.NoError(t, err)
-	require.Equal(t, protocol.AttesterRecord{Grants: new(grant.ListCovered())[:]}, challenge.Record())
+	require.Equal(t, protocol.AttesterRecord{Grants: grant.ListCovered()}, challenge.Record())
 	require.ElementsMatch(t, []protocol.PendingClaim{
-		forged.ToRefusal(), forged.ListCovered()[1].ToRefusal(), unknown.ToRefusal(), unknown.ListCovered()[1].ToRefusal(),
+		forged.ListCovered()[1].ToRefusal(), forged.ListCovered()[3].ToRefusal(),
+		unknown.ListCovered()[1].ToRefusal(), unknown.ListCovered()[3].ToRefusal(),
 	}, challenge.ListRejectedClaims())
 
 	wire.Requests[0].Validator = nil
 	require.Empty(t, proof.DecodeGrantRequests(c.GetHeight(), wire.Requests[0]))
+}
+
+func TestGrantNeedsQuorumWhoseChallengesCoverItsWindow(t *testing.T) {
+	c := newChainOfFour(t)
+	long, short := c.newGrant(1), c.newGrant(1)
+	short.First.Index, short.LaterCount, short.CoversNextHeight = 2, 0, false
+	c.challenge = c.NewGrantChallenge(c.requester.Validator, long)
+	third := c.Attest(c.NewGrantChallenge(c.requester.Validator, short), c.newAttestation(continuous, 0), 2)
+	grants, err := c.verifyGrants(c.attest(continuous, 0, 0, 1), third)
+	require.NoError(t, err)
+	require.Equal(t, short.ListCovered(), grants)
+}
+
+func TestCollectorCannotChangeRangeOfRequest(t *testing.T) {
+	c := newChainOfFour(t)
+	for name, test := range map[string]struct {
+		edit         func(*proofpb.GrantRequest)
+		refusalCount int
+	}{
+		"other first window": {func(wire *proofpb.GrantRequest) { wire.WindowIndex++ }, 2},
+		"more windows":       {func(wire *proofpb.GrantRequest) { wire.LaterWindowCount++ }, 2},
+		"one height":         {func(wire *proofpb.GrantRequest) { wire.CoversNextHeight = false }, 1},
+		"too many windows":   {func(wire *proofpb.GrantRequest) { wire.LaterWindowCount = protocol.MaxRequestWindows }, 0},
+		"negative count":     {func(wire *proofpb.GrantRequest) { wire.LaterWindowCount = -1 }, 0},
+		"first window":       {func(wire *proofpb.GrantRequest) { wire.WindowIndex = 0 }, 0},
+		"beyond all rounds":  {func(wire *proofpb.GrantRequest) { wire.WindowIndex = math.MaxInt32 }, 0},
+	} {
+		wire := c.NewGrantChallenge(c.requester.Validator, c.newGrant(1))
+		test.edit(wire.Requests[0].Grants[0])
+		challenge, err := proof.VerifyChallenge(c.height, chain.MustMarshal(wire))
+		require.NoError(t, err)
+		require.Empty(t, challenge.Record().Grants, name)
+		require.Len(t, challenge.ListRejectedClaims(), test.refusalCount, name)
+		require.Len(t, proof.DecodeGrantRequests(c.GetHeight(), wire.Requests[0]), min(test.refusalCount, 1), name)
+	}
 }

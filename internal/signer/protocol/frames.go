@@ -155,7 +155,7 @@ type NodeControl struct {
 	Challenge *ChallengeRequest `json:"challenge,omitempty"`
 	Veto      *Veto             `json:"veto,omitempty"`
 	// SignGrant asks a key holder for its GrantRequest.
-	SignGrant *Window `json:"sign_grant,omitempty"`
+	SignGrant *WindowRange `json:"sign_grant,omitempty"`
 	// Announcements are those of the key's other processes, and MemberVetoes answer this replica's own.
 	Announcements []Announcement `json:"announcements,omitempty"`
 	MemberVetoes  []MemberVeto   `json:"member_vetoes,omitempty"`

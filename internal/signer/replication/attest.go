@@ -232,13 +232,11 @@ func (r *Replica) completeRead(key *keyState, read *majorityRead, attestation *p
 	r.mustApply(key, safety.ReadCompleted{Read: read.MajorityRead})
 }
 
-// signGrantRequest sends nothing while the replica cannot sign in window. The node then asks again.
-func (r *Replica) signGrantRequest(node *subscription, window protocol.Window) {
+// signGrantRequest sends nothing while the replica cannot sign in windows. The node then asks again.
+func (r *Replica) signGrantRequest(node *subscription, windows protocol.WindowRange) {
 	key := node.key
-	if grant, isAllowed := key.NewGrant(window, r.listSigners); isAllowed && key.signer != nil {
-		signature := key.signer(grant.SignBytes(key.ChainID, key.chain.GetGenesisHash()))
-		r.sendControl(node.connection, key.id, protocol.ReplicaControl{
-			GrantRequest: &protocol.GrantRequest{Grant: grant, Signature: signature},
-		})
+	if request, isAllowed := key.NewGrantRequest(windows, r.listSigners); isAllowed && key.signer != nil {
+		request.Signature = key.signer(request.SignBytes(key.ChainID, key.chain.GetGenesisHash()))
+		r.sendControl(node.connection, key.id, protocol.ReplicaControl{GrantRequest: &request})
 	}
 }

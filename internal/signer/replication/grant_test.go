@@ -18,7 +18,8 @@ import (
 
 // requestSignedGrant returns nil if process signs no request for the window at index of height 1.
 func requestSignedGrant(process *signertest.Process, index int32) *protocol.GrantRequest {
-	result := connectNode(process).sendControl(protocol.NodeControl{SignGrant: &protocol.Window{Height: 1, Index: index}})
+	windows := &protocol.WindowRange{First: protocol.Window{Height: 1, Index: index}}
+	result := connectNode(process).sendControl(protocol.NodeControl{SignGrant: windows})
 	hasRequest := func(control *protocol.ReplicaControl) bool { return control.GrantRequest != nil }
 	return result.findControl(hasRequest).GrantRequest
 }
@@ -74,9 +75,9 @@ func TestCloneThatHearsNoVetoGetsNoGrant(t *testing.T) {
 	showHeight(attesters.Restart(0, nil, ""))
 	collectGrant(t, original, attesters.Replicas[0], 1)
 	requireOnlySigner(3, clone, original)
-	require.Contains(t, ask(original, newPrevote(1, 6, noBlock)).getReply().Reason, "needs a grant")
+	require.Contains(t, ask(original, newPrevote(1, 4, noBlock)).getReply().Reason, "needs a grant")
 
 	collectGrant(t, original, attesters.Replicas[0], 2)
 	collectGrant(t, clone, attesters.Replicas[0], 2)
-	requireOnlySigner(7, original, clone)
+	requireOnlySigner(5, original, clone)
 }

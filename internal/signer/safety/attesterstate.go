@@ -207,9 +207,7 @@ func (s *AttesterState) listExceptions(challenge protocol.AttesterRecord) []prot
 	if settled.exceptions == nil {
 		settled.exceptions = new(slices.Concat(
 			slices.DeleteFunc(s.findClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)))
-		for _, grant := range s.listUnstoredGrants(challenge.Grants) {
-			*settled.exceptions = append(*settled.exceptions, grant.ToRefusal())
-		}
+		*settled.exceptions = append(*settled.exceptions, protocol.ListRefusals(s.listUnstoredGrants(challenge.Grants))...)
 	}
 	return *settled.exceptions
 }

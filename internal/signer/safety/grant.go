@@ -19,9 +19,9 @@ import (
 
 const (
 	// maxGrants bounds those that a key retains: a late precommit needs one of the previous height.
-	maxGrants = 4 * protocol.MaxGrantRequests
+	maxGrants = 2 * protocol.MaxGrantRequests * protocol.MaxCoveredGrants
 	// maxWindowLead keeps a node from requesting a distant window, which would close all earlier ones.
-	maxWindowLead = 2
+	maxWindowLead = protocol.MaxRequestWindows
 )
 
 // checkFirstWindow applies to every vote of a Haltsafe key.
@@ -79,10 +79,10 @@ func (k *KeyState) LacksGrant(position chain.Position) bool {
 // would otherwise request, and report, grants that keep the window from the majority.
 type SignerLister func(*Group) [protocol.MaxReplicas]bool
 
-// ListGrantedWindows returns those from the proven height on in which the replica can sign now.
+// ListGrantedWindows returns those from the last decided height on in which the replica can sign now.
 func (k *KeyState) ListGrantedWindows(listSigners SignerLister) (windows []protocol.Window) {
 	for _, grant := range k.grants {
-		isNew := grant.Height >= k.provenHeight && !slices.Contains(windows, grant.Window)
+		isNew := grant.Height >= k.provenHeight-1 && !slices.Contains(windows, grant.Window)
 		if isNew && k.hasGrant(grant.Window, listSigners(k.GetGroupAt(grant.Height))) {
 			windows = append(windows, grant.Window)
 		}
@@ -90,16 +90,23 @@ func (k *KeyState) ListGrantedWindows(listSigners SignerLister) (windows []proto
 	return windows
 }
 
-// NewGrant returns the grant of window that the replica may request, or false if it cannot sign there.
-func (k *KeyState) NewGrant(window protocol.Window, listSigners SignerLister) (protocol.Grant, bool) {
-	group, progress := k.GetGroupAt(window.Height), k.chain.current
-	lastIndex := protocol.FindWindow(progress.height, progress.highestProvenRound).Index + maxWindowLead
+// NewGrantRequest returns the unsigned request for windows, or false if the replica cannot sign there.
+func (k *KeyState) NewGrantRequest(
+	windows protocol.WindowRange, listSigners SignerLister,
+) (protocol.GrantRequest, bool) {
+	first := windows.First
+	progress := k.chain.findProgress(first.Height)
+	if progress == nil || !windows.IsValid() ||
+		first.Index > protocol.FindWindow(first.Height, progress.highestProvenRound).Index+maxWindowLead {
+		return protocol.GrantRequest{}, false
+	}
+	group := k.GetGroupAt(first.Height)
 	isSigner := listSigners(group)
-	grant := protocol.Grant{Validator: k.key.PublicKey.Address(), Window: window}
-	grant.Target = k.newGrantTarget(group, isSigner)
+	request := protocol.GrantRequest{
+		Validator: k.key.PublicKey.Address(), WindowRange: windows, Target: k.newGrantTarget(group, isSigner),
+	}
 	isSigner[k.process.Index] = false
-	hasMajority := k.process.Count == 1 || slices.Contains(isSigner[:], true)
-	return grant, group.IsMember() && hasMajority && window.Height == progress.height && window.Index <= lastIndex
+	return request, group.IsMember() && (k.process.Count == 1 || slices.Contains(isSigner[:], true))
 }
 
 // GrantsProven adds grants that were verified for the key.

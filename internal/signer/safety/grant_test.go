@@ -27,7 +27,9 @@ func listConfirmed(group *safety.Group) [protocol.MaxReplicas]bool {
 }
 
 func (f *fixture) proveGrant(grant protocol.Grant) safety.Effects {
-	answers := f.testChain.Attest(f.testChain.NewGrantChallenge(publicKey, grant),
+	request := protocol.GrantRequest{Validator: grant.Validator, Target: grant.Target}
+	request.First = grant.Window
+	answers := f.testChain.Attest(f.testChain.NewGrantChallenge(publicKey, request),
 		prooftest.NewAttestation(protocol.StateContinuous, chain.Position{}))
 	encoded := f.testChain.EncodeEvidence(answers, protocol.Certificate{})
 	grants, err := proof.VerifyGrants(f.height, grant.Validator, encoded)
@@ -73,16 +75,18 @@ func TestLaterWindowNeedsGrantOfMajorityThatSignsTogether(t *testing.T) {
 	}
 	f.proveGrant(newGrant(3, 2, 'a', 'b', 0))
 	require.Equal(t, protocol.OutcomeFenced, f.checkRound(firstGrantedRound, chain.StepPrevote))
-	require.ElementsMatch(t, []protocol.Window{{Height: 3, Index: 2}, {Height: 4, Index: 1}},
-		f.ListGrantedWindows(listConfirmed))
+	require.Equal(t, []protocol.Window{{Height: 3, Index: 2}}, f.ListGrantedWindows(listConfirmed))
 
 	require.True(t, f.proveGrant(newGrant(3, 1, 'a', 'b', 0)).IsStatusChanged)
 	require.False(t, f.proveGrant(newGrant(3, 1, 'a', 'b', 0)).IsStatusChanged)
 	require.Zero(t, f.checkRound(firstGrantedRound, chain.StepPrevote))
 
 	f.commitBlock()
-	require.Equal(t, []protocol.Window{{Height: 4, Index: 1}}, f.ListGrantedWindows(listConfirmed))
+	require.Len(t, f.ListGrantedWindows(listConfirmed), 2, "a late precommit needs them")
 	require.False(t, f.LacksGrant(chain.Position{Height: 3, Round: firstGrantedRound, Step: chain.StepPrecommit}))
+	require.True(t, f.LacksGrant(chain.Position{Height: 4, Round: firstGrantedRound, Step: chain.StepPrecommit}))
+	f.commitBlock()
+	require.Empty(t, f.ListGrantedWindows(listConfirmed))
 }
 
 // A forwarded vote is accepted without a grant, since a witness has none.
@@ -110,46 +114,58 @@ func TestQueriedVoteIsIssuedOnlyOnGrantedPeers(t *testing.T) {
 }
 
 func TestReplicaRequestsOnlyNearWindowForItsMajority(t *testing.T) {
+	newRange := func(height int64, index int32) protocol.WindowRange {
+		return protocol.WindowRange{First: protocol.Window{Height: height, Index: index}}
+	}
 	isAllowed := func(f *fixture, height int64, index int32) bool {
-		_, isAllowed := f.NewGrant(protocol.Window{Height: height, Index: index}, listConfirmed)
+		_, isAllowed := f.NewGrantRequest(newRange(height, index), listConfirmed)
 		return isAllowed
 	}
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	require.False(t, isAllowed(f, 3, 1), "no peer has joined")
 	f.applyEvent(f.newJoin(2))
-	grant, _ := f.NewGrant(protocol.Window{Height: 3, Index: 1}, listConfirmed)
-	require.Equal(t, newGrant(3, 1, 'a', 0, 'w'), grant)
-	require.True(t, isAllowed(f, 3, 2))
-	require.False(t, isAllowed(f, 3, 3))
+	request, _ := f.NewGrantRequest(newRange(3, 1), listConfirmed)
+	require.Equal(t, []protocol.Grant{newGrant(3, 1, 'a', 0, 'w')}, request.ListCovered())
+	require.False(t, isAllowed(f, 3, 0))
+	require.True(t, isAllowed(f, 3, 4))
+	require.False(t, isAllowed(f, 3, 5))
 	require.False(t, isAllowed(f, 4, 1))
 	f.openRound(firstGrantedRound)
-	require.True(t, isAllowed(f, 3, 3))
+	require.True(t, isAllowed(f, 3, 5))
+	f.commitBlock()
+	require.True(t, isAllowed(f, 3, 1), "a late precommit needs it")
+	f.commitBlock()
+	require.False(t, isAllowed(f, 3, 1))
 }
 
 func TestAttesterStoresOneSetOfProcessesForEachWindow(t *testing.T) {
 	state := &safety.AttesterState{}
-	requireStored := func(expected protocol.Grant, isChanged bool, requested protocol.Grant) {
+	requireStored := func(requested protocol.Grant, isChanged bool, expected ...protocol.Grant) {
 		t.Helper()
 		state.StoreChallenge(protocol.AttesterRecord{Grants: []protocol.Grant{requested}})
-		require.Equal(t, []protocol.Grant{expected}, state.Export().Grants)
+		require.Equal(t, expected, state.Export().Grants)
 		require.Equal(t, isChanged, len(state.TakeUnsaved()) > 0)
 	}
-	first := newGrant(5, 2, 'a', 0, 'w')
+	first := newGrant(5, 5, 'a', 0, 'w')
 	requireStored(first, true, first)
-	for _, rival := range []protocol.Grant{
-		newGrant(5, 2, 0, 'b', 'z'), newGrant(5, 1, 'x', 'y', 0), newGrant(3, 3, 'x', 'y', 0), first,
+	for _, refused := range []protocol.Grant{
+		newGrant(5, 5, 0, 'b', 'z'), newGrant(5, 1, 'x', 'y', 0), newGrant(2, 3, 'x', 'y', 0), first,
 	} {
-		requireStored(first, false, rival)
+		requireStored(refused, false, first)
 	}
-	requireStored(newGrant(5, 2, 'a', 'b', 'w'), true, newGrant(5, 2, 0, 'b', 'w'))
-	for _, later := range []protocol.Grant{newGrant(5, 3, 'x', 'y', 0), newGrant(8, 1, 'a', 'b', 0)} {
-		requireStored(later, true, later)
-	}
-
-	other, next := newGrant(8, 1, 'x', 'y', 0), newGrant(9, 1, 'x', 'y', 0)
+	merged, earlier, later := newGrant(5, 5, 'a', 'b', 'w'), newGrant(5, 2, 'x', 'y', 0), newGrant(5, 6, 'x', 'y', 0)
+	requireStored(newGrant(5, 5, 0, 'b', 'w'), true, merged)
+	requireStored(earlier, true, earlier, merged)
+	// A window or a height that the store drops is closed, to its former holder too.
+	requireStored(later, true, merged, later)
+	requireStored(earlier, false, merged, later)
+	other := newGrant(7, 1, 'x', 'y', 0)
 	other.Validator = chain.Address{}
-	state.StoreChallenge(protocol.AttesterRecord{Grants: []protocol.Grant{next, other}})
-	require.Equal(t, []protocol.Grant{other, newGrant(8, 1, 'a', 'b', 0), next}, state.Export().Grants)
+	requireStored(other, true, merged, later, other)
+	own := newGrant(8, 1, 'a', 'b', 0)
+	requireStored(own, true, other, own)
+	requireStored(merged, false, other, own)
+	requireStored(newGrant(20, 1, 'a', 'b', 0), true, newGrant(20, 1, 'a', 'b', 0))
 }
 
 func TestAttesterRefusesGrantsThatItHasNotStored(t *testing.T) {
@@ -159,14 +175,20 @@ func TestAttesterRefusesGrantsThatItHasNotStored(t *testing.T) {
 		f.shared.StoreChallenge(challenge)
 		return f.ReadRecord(protocol.RecordRequest{}, challenge).Pending
 	}
-	first, rival, earlier := newGrant(3, 2, 'a', 'b', 0), newGrant(3, 2, 'x', 'b', 0), newGrant(3, 1, 'a', 'b', 0)
+	first, rival, earlier := newGrant(3, 6, 'a', 'b', 0), newGrant(3, 6, 'x', 'b', 0), newGrant(3, 1, 'a', 'b', 0)
 	require.Equal(t, []protocol.PendingClaim{rival.ToRefusal(), earlier.ToRefusal()}, listRefusals(first, rival, earlier))
 	require.Empty(t, listRefusals(first))
 	require.Len(t, listRefusals(rival), 1)
+	closed := newGrant(3, 2, 'a', 'b', 0)
+	require.Equal(t, []protocol.PendingClaim{closed.ToRefusal()}, listRefusals(earlier, closed, first))
+	require.Len(t, listRefusals(newGrant(0, 1, 'a', 'b', 0)), 1)
 
 	f.shared.MergeReplica(protocol.AttesterRecord{Grants: []protocol.Grant{first, earlier}})
 	require.Empty(t, listRefusals(first))
 	// Either may have had a majority of replicas.
 	f.shared.MergeReplica(protocol.AttesterRecord{Grants: []protocol.Grant{rival}})
 	require.Len(t, listRefusals(first, rival), 2)
+
+	require.Empty(t, listRefusals(newGrant(6, 6, 'a', 'b', 0)))
+	require.Len(t, listRefusals(first), 1, "its height is closed")
 }

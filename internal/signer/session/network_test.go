@@ -336,31 +336,36 @@ func (n *network) commitBlocks(count int) int {
 	n.t.Helper()
 	signedCount := 0
 	for range count {
-		state := n.view.State
-		claims, blockTime := slices.Collect(maps.Values(n.claims)), n.chain.Genesis.Time.Add(n.Now)
-		content, block := prooftest.NewBlock(state, n.view.LastCommit, claims, blockTime, nil)
-		commit := &chain.VoteGroup{Message: n.newMessage(5, chain.StepPrecommit, block)}
-		for _, node := range n.nodes {
-			if result := node.vote(5, chain.StepPrecommit, block); result.Outcome == protocol.OutcomeSigned {
-				index, _ := state.Validators.IndexOf(node.address)
-				commit.Add(index, result.Signed.Signature)
-			}
-		}
-		require.NoError(n.t, state.Validators.VerifyQuorum(state.ChainID, commit))
-		if commit.Signers.Has(0) {
+		if n.commitBlock(); n.view.LastCommit.Signers.Has(0) {
 			signedCount++
 		}
-		next, err := state.Advance(content, block, &n.finalization, chain.Hash{})
-		require.NoError(n.t, err)
-		clear(n.claims)
-		n.finalization.Reset()
-		n.setView(protocol.View{
-			State: next, PreviousState: state, LastBlock: content, LastCommit: commit,
-			RecordedCommit: n.view.LastCommit, CaughtUp: true,
-		})
 		n.run(time.Second)
 	}
 	return signedCount
+}
+
+// commitBlock is one step of commitBlocks, after which no time passes.
+func (n *network) commitBlock() {
+	n.t.Helper()
+	state := n.view.State
+	claims, blockTime := slices.Collect(maps.Values(n.claims)), n.chain.Genesis.Time.Add(n.Now)
+	content, block := prooftest.NewBlock(state, n.view.LastCommit, claims, blockTime, nil)
+	commit := &chain.VoteGroup{Message: n.newMessage(5, chain.StepPrecommit, block)}
+	for _, node := range n.nodes {
+		if result := node.vote(5, chain.StepPrecommit, block); result.Outcome == protocol.OutcomeSigned {
+			index, _ := state.Validators.IndexOf(node.address)
+			commit.Add(index, result.Signed.Signature)
+		}
+	}
+	require.NoError(n.t, state.Validators.VerifyQuorum(state.ChainID, commit))
+	next, err := state.Advance(content, block, &n.finalization, chain.Hash{})
+	require.NoError(n.t, err)
+	clear(n.claims)
+	n.finalization.Reset()
+	n.setView(protocol.View{
+		State: next, PreviousState: state, LastBlock: content, LastCommit: commit,
+		RecordedCommit: n.view.LastCommit, CaughtUp: true,
+	})
 }
 
 // addTarget starts a cluster that has imported the key of node.

@@ -16,6 +16,8 @@ const (
 	MaxPendingRequests = 32
 	// contestTimeout is how long a signature may still take after one replica has refused.
 	contestTimeout = 300 * time.Millisecond
+	// lateGrantTimeout is how long the next proposer waits for the precommit of a regular signer.
+	lateGrantTimeout = 1500 * time.Millisecond
 )
 
 // signClient sends requests for signatures, and turns the replicas' replies into one result each.
@@ -46,6 +48,8 @@ type pendingRequest struct {
 	resentTo []*base.Endpoint
 	// isConcluded means that a refusal has been reported. A signature that still arrives is reported too.
 	isConcluded bool
+	// isDeferred keeps the request from the replicas while awaitsLatePrecommit holds.
+	isDeferred bool
 }
 
 func (c *signClient) requestSignature(request protocol.SignRequest) {
@@ -65,7 +69,21 @@ func (c *signClient) requestSignature(request protocol.SignRequest) {
 	pending.Sequence = c.GetSequence(message.Height)
 	pending.ProofOfLockRound = request.ProofOfLockRound
 	c.requests = base.AppendBounded(c.requests, pending, MaxPendingRequests)
-	c.sendNewRequest(pending)
+	if pending.isDeferred = c.awaitsLatePrecommit(pending); !pending.isDeferred {
+		c.sendNewRequest(pending)
+	}
+}
+
+// awaitsLatePrecommit reports whether request would close the slot of a precommit for the last block that may be
+// waiting for its grant.
+func (c *signClient) awaitsLatePrecommit(request *pendingRequest) bool {
+	commit := c.View.LastCommit
+	if commit == nil || request.Height <= commit.Height || commit.Round < protocol.FirstWindowRoundCount ||
+		!protocol.HasWindows(c.View.State.Rules) {
+		return false
+	}
+	isLate := func(other *pendingRequest) bool { return other.Message == commit.Message && !other.isConcluded }
+	return slices.ContainsFunc(c.requests, isLate) && !c.AwaitDeadline(c.GetHeightStart()+lateGrantTimeout)
 }
 
 // checkRequest refuses heights for which the view does not determine the claim in force.
@@ -93,6 +111,9 @@ func (c *signClient) encodeCertificates(request protocol.SignRequest) (certifica
 }
 
 func (c *signClient) sendRequest(endpoint *base.Endpoint, request *pendingRequest, isUploadRequested bool) {
+	if request.isDeferred {
+		return
+	}
 	frame := protocol.NodeFrame{Requests: []protocol.VoteRequest{request.VoteRequest}}
 	for _, certificate := range request.certificates {
 		uploaded := &endpoint.Uploaded[certificate.Kind]
@@ -221,9 +242,13 @@ func (c *signClient) advanceRequests() {
 		return isPast
 	})
 	for _, request := range c.requests {
+		if request.isDeferred && !c.awaitsLatePrecommit(request) {
+			request.isDeferred, request.started, request.nextSend = false, c.Now, c.Now+base.RetryInterval
+			c.sendNewRequest(request)
+		}
 		c.hedgeRequest(request)
 		switch {
-		case request.isConcluded:
+		case request.isConcluded || request.isDeferred:
 		case request.refusal.Outcome != 0 && (c.isRefusedByAll(request) || c.AwaitDeadline(request.refusalDeadline)):
 			c.reportRefusal(request)
 		default:

@@ -124,5 +124,8 @@ func PeekHeight(encoded []byte) int64 {
 
 // EncodeGrantRequest returns request without its validator and height, which the enclosing messages have.
 func EncodeGrantRequest(request protocol.GrantRequest) *proofpb.GrantRequest {
-	return &proofpb.GrantRequest{WindowIndex: request.Index, Target: request.Target[:], Signature: request.Signature[:]}
+	return &proofpb.GrantRequest{
+		WindowIndex: request.First.Index, LaterWindowCount: request.LaterCount, CoversNextHeight: request.CoversNextHeight,
+		Target: request.Target[:], Signature: request.Signature[:],
+	}
 }

@@ -251,12 +251,14 @@ func (x *FirstClaim) GetSignature() []byte {
 
 // A protocol.GrantRequest of the challenge's height.
 type GrantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WindowIndex   int32                  `protobuf:"varint,1,opt,name=window_index,json=windowIndex,proto3" json:"window_index,omitempty"`
-	Target        []byte                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	WindowIndex      int32                  `protobuf:"varint,1,opt,name=window_index,json=windowIndex,proto3" json:"window_index,omitempty"`
+	Target           []byte                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Signature        []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	LaterWindowCount int32                  `protobuf:"varint,4,opt,name=later_window_count,json=laterWindowCount,proto3" json:"later_window_count,omitempty"`
+	CoversNextHeight bool                   `protobuf:"varint,5,opt,name=covers_next_height,json=coversNextHeight,proto3" json:"covers_next_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GrantRequest) Reset() {
@@ -308,6 +310,20 @@ func (x *GrantRequest) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *GrantRequest) GetLaterWindowCount() int32 {
+	if x != nil {
+		return x.LaterWindowCount
+	}
+	return 0
+}
+
+func (x *GrantRequest) GetCoversNextHeight() bool {
+	if x != nil {
+		return x.CoversNextHeight
+	}
+	return false
 }
 
 type AttestationRequest struct {
@@ -701,11 +717,13 @@ const file_internal_signer_proof_proofpb_proof_proto_rawDesc = "" +
 	"\n" +
 	"FirstClaim\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"g\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc3\x01\n" +
 	"\fGrantRequest\x12!\n" +
 	"\fwindow_index\x18\x01 \x01(\x05R\vwindowIndex\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\fR\x06target\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc5\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12,\n" +
+	"\x12later_window_count\x18\x04 \x01(\x05R\x10laterWindowCount\x12,\n" +
+	"\x12covers_next_height\x18\x05 \x01(\bR\x10coversNextHeight\"\xc5\x02\n" +
 	"\x12AttestationRequest\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12#\n" +

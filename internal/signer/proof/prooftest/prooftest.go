@@ -168,11 +168,11 @@ func (c *Chain) GetLink(height int64) *proofenc.Link {
 }
 
 // NewGrantChallenge returns a challenge that requests grants, each signed by key.
-func (c *Chain) NewGrantChallenge(key chain.PublicKey, grants ...protocol.Grant) *proofpb.Challenge {
+func (c *Chain) NewGrantChallenge(key chain.PublicKey, grants ...protocol.GrantRequest) *proofpb.Challenge {
 	challenge := &proofpb.Challenge{PolkaRound: -1}
 	for _, grant := range grants {
-		signature := ed25519.Sign(c.Keys[key], grant.SignBytes(c.State.ChainID, c.State.GenesisHash))
-		wire := proofenc.EncodeGrantRequest(protocol.GrantRequest{Grant: grant, Signature: chain.Signature(signature)})
+		grant.Signature = chain.Signature(ed25519.Sign(c.Keys[key], grant.SignBytes(c.State.ChainID, c.State.GenesisHash)))
+		wire := proofenc.EncodeGrantRequest(grant)
 		challenge.Requests = append(challenge.Requests,
 			&proofpb.AttestationRequest{Validator: grant.Validator[:], Grants: []*proofpb.GrantRequest{wire}})
 	}

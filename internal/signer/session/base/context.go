@@ -131,6 +131,9 @@ func (c *Context) GetQuietPeriod() time.Duration {
 	return max(min(quietBlockCount*interval, interval+maxBlockDelay), minQuietPeriod)
 }
 
+// GetHeightStart returns when the view reached its height.
+func (c *Context) GetHeightStart() time.Duration { return c.heightStart }
+
 // GetHaltTime returns when the quiet period of the current height ends.
 func (c *Context) GetHaltTime() time.Duration { return c.heightStart + c.GetQuietPeriod() }
 

@@ -44,6 +44,8 @@ type collectionAttempt struct {
 	publishedLevel           int
 	// awaitsGrants says that the challenge requests grants, and that no bundle has had a quorum without a refusal.
 	awaitsGrants bool
+	// servedUntil is set by that bundle. Until then the copies of its requests are dropped.
+	servedUntil time.Duration
 }
 
 // bestAnswers has one validator's attestations with the best state at each of the two heights, which differ only if its
@@ -139,6 +141,9 @@ func (c *collector) advanceAttempt(attempt *collectionAttempt) {
 	// Grants need no threshold of a halt proof, and a late answer can replace one that refuses them.
 	completesGrants := attempt.awaitsGrants &&
 		c.attesters.JudgeGrant(proof.SelectEntries(entries, refusesNoGrant)) == proof.Sufficient
+	if completesGrants {
+		attempt.servedUntil = c.Now + 2*c.period
+	}
 	if isStillRequested || completesGrants ||
 		level > attempt.publishedLevel && (level == levelComplete || attempt.isExpired) {
 		attempt.hasNewAnswers, attempt.awaitsGrants = false, attempt.awaitsGrants && !completesGrants

@@ -62,6 +62,9 @@ func (c *collector) handleRequest(origin chain.Address, request *proofpb.Attesta
 		len(request.FirstClaims) > maxRequestFirstClaims || len(request.Grants) > protocol.MaxGrantRequests {
 		return
 	}
+	if c.isServed(request) {
+		return
+	}
 	if len(c.requests) == 0 {
 		c.requests = map[requestKey]*queuedRequest{}
 		c.nextAttempt = max(c.nextAttempt, c.Now+gatherDelay+c.OverloadDelay/2+c.getYieldDelay())
@@ -82,6 +85,19 @@ func (c *collector) handleRequest(origin chain.Address, request *proofpb.Attesta
 	}
 	c.requests[key].arrival = c.Now
 	mergeRequest(c.requests[key].AttestationRequest, request)
+}
+
+// isServed reports whether request has only grants that a recent bundle has completed. Over a slow link it has crossed
+// that bundle, and another collection would use up the network's budget for broadcasts.
+func (c *collector) isServed(request *proofpb.AttestationRequest) bool {
+	isSame := func(other *proofpb.AttestationRequest) bool {
+		return bytes.Equal(other.Validator, request.Validator) &&
+			slices.Equal(proof.DecodeGrantRequests(0, other), proof.DecodeGrantRequests(0, request))
+	}
+	hasOnlyGrants := len(request.Grants) > 0 && len(request.Nonces) == 0 && request.MigrationClaim == nil
+	return hasOnlyGrants && slices.ContainsFunc(c.attempts, func(attempt *collectionAttempt) bool {
+		return c.Now < attempt.servedUntil && slices.ContainsFunc(attempt.challenge.Requests, isSame)
+	})
 }
 
 // getYieldDelay makes a worse candidate wait longer, so that it can hear a better one first.
@@ -145,7 +161,8 @@ func (c *collector) advanceAttempts() {
 	}
 	// The authors of old requests have a proof by now, or ask another collector.
 	maps.DeleteFunc(c.requests, func(_ requestKey, queued *queuedRequest) bool {
-		return c.Now-queued.arrival > max(maxRequestAge, (maxExtensionPeriods+1)*GetCollectionPeriod(c.View.State))
+		return c.isServed(queued.AttestationRequest) ||
+			c.Now-queued.arrival > max(maxRequestAge, (maxExtensionPeriods+1)*GetCollectionPeriod(c.View.State))
 	})
 	if len(c.requests) == 0 {
 		return

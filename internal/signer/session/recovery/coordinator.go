@@ -34,13 +34,16 @@ type Coordinator struct {
 	announcer announcer
 	early     earlyRequester
 	// roles is nil until the current height needs one.
-	roles *roles
+	roles   *roles
+	decided decidedHeight
 }
 
 // roles is the state of one height.
 type roles struct {
 	*base.Context
 	*sharedHeight
+	// isDecided is set once the node has left the height.
+	isDecided bool
 	// period is GetCollectionPeriod, lengthened in an overload.
 	period time.Duration
 	// send delivers a message to a validator, or with a zero address to all, this node included.
@@ -79,10 +82,10 @@ func (c *Coordinator) loadRoles() *roles {
 
 // StartHeight runs when the view has left the height of previous, which is zero at first.
 func (c *Coordinator) StartHeight(previous protocol.View) {
-	c.roles = nil
+	c.decided, c.roles = newDecidedHeight(previous, c.context.View, c.roles), nil
 	// The bundles of a halt that has ended take megabytes.
 	c.shared.heights = slices.DeleteFunc(c.shared.heights, func(cached *sharedHeight) bool {
-		return cached.state.Height < c.context.View.State.Height
+		return cached.state.Height < c.context.View.State.Height && cached.state != c.decided.view.State
 	})
 	if previous.State != nil {
 		c.early.observeView(previous)
@@ -137,8 +140,11 @@ func (c *Coordinator) AdmitMessage(message Message) bool {
 
 // AwaitsAnswer reports whether message answers a challenge of this coordinator.
 func (c *Coordinator) AwaitsAnswer(message Message) bool {
-	return c.roles != nil && slices.ContainsFunc(c.roles.collector.attempts, func(attempt *collectionAttempt) bool {
+	isAnswered := func(attempt *collectionAttempt) bool {
 		return bytes.Equal(attempt.digest[:], message.GetAnswer().GetChallengeDigest())
+	}
+	return slices.ContainsFunc([]*roles{c.roles, c.decided.roles}, func(r *roles) bool {
+		return r != nil && slices.ContainsFunc(r.collector.attempts, isAnswered)
 	})
 }
 
@@ -162,6 +168,8 @@ func (c *Coordinator) RelayVetoes(message Message) {
 func (c *Coordinator) RunRoles(message Message) {
 	r, origin, payload, challenge := c.loadRoles(), message.Author, message.Payload, message.GetChallenge()
 	switch {
+	case payload.Height == r.GetHeight()-1 && concernsGrants(message):
+		c.runAtDecidedHeight(func() { c.RunRoles(message) })
 	case r.IsLive() && (!mayCollectGrants(c.context) || payload.Height != r.GetHeight()):
 		// A node on a live chain takes part only for grants, so that fenced keys there use claims.
 	case payload.Height > r.GetHeight():
@@ -198,11 +206,9 @@ func queuePayload(context *base.Context, to chain.Address, payload *recoverypb.P
 
 // HandleControl handles the attestation, the request for a grant and the vetoes of the replica at endpoint.
 func (c *Coordinator) HandleControl(endpoint *base.Endpoint, control *protocol.ReplicaControl) {
-	if control.GrantRequest != nil && c.roles != nil {
-		c.roles.grants.handleSigned(endpoint, control.GrantRequest)
-	}
-	if control.Attestation != nil && c.roles != nil {
-		c.roles.attester.sendAnswer(control.Attestation)
+	if control.GrantRequest != nil || control.Attestation != nil {
+		c.passToRoles(endpoint, control)
+		c.runAtDecidedHeight(func() { c.passToRoles(endpoint, control) })
 	}
 	for _, veto := range control.Vetoes {
 		c.vetoes.addVeto(veto)
@@ -212,11 +218,24 @@ func (c *Coordinator) HandleControl(endpoint *base.Endpoint, control *protocol.R
 	}
 }
 
+func (c *Coordinator) passToRoles(endpoint *base.Endpoint, control *protocol.ReplicaControl) {
+	if control.GrantRequest != nil && c.roles != nil {
+		c.roles.grants.handleSigned(endpoint, control.GrantRequest)
+	}
+	if control.Attestation != nil && c.roles != nil {
+		c.roles.attester.sendAnswer(control.Attestation)
+	}
+}
+
 // Advance runs whatever is due.
 func (c *Coordinator) Advance() {
 	c.vetoes.repeatVetoes()
 	c.announcer.repeatAnnouncements()
 	c.early.provePassedHalt()
+	c.runAtDecidedHeight(func() {
+		c.roles.grants.advanceGrants()
+		c.roles.collector.advanceAttempts()
+	})
 	isLive, needsGrants := c.context.IsLive(), mayCollectGrants(c.context)
 	if !c.context.View.CaughtUp || isLive && !needsGrants {
 		return

@@ -13,18 +13,20 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
-// renewalRoundCount is the number of rounds by which the request for a window precedes it, from the second on.
-const renewalRoundCount = 2
+// recoveryRoundCount is the number of rounds by which a request precedes its window after a halt proof.
+const recoveryRoundCount = 2
 
 // grantRequester collects the grants of one height for the key holders.
 type grantRequester struct {
 	*roles
 	prover *prover
-	// isCollectionHeard means that another key has asked for a grant, so that the height will probably need one.
-	isCollectionHeard bool
-	// window is the one that is requested, or zero.
-	window protocol.Window
-	// requests has the latest request of each key holder for window.
+	// isCollectionHeard means that another key has asked for a grant, so that the height will probably need one, and
+	// isHaltProofHeard that one has asked for a halt proof.
+	isCollectionHeard, isHaltProofHeard bool
+	// window is the first of windows that the key lacks, or zero.
+	window  protocol.Window
+	windows protocol.WindowRange
+	// requests has the latest request of each key holder for windows.
 	requests                    map[*base.Endpoint]*heldRequest
 	nextRequest, nextEvaluation time.Duration
 	isGranted                   bool
@@ -89,36 +91,68 @@ func (r *grantRequester) isRefused(window protocol.Window) bool {
 	return slices.Contains(r.refusedWindows, window)
 }
 
-// chooseWindow returns the first window that the key will soon need and lacks, or zero. An attester stores a grant even
-// if it is incomplete, and a restart then loses the window, so none is requested without a quorum.
-func (r *grantRequester) chooseWindow(grantees []*base.Endpoint) protocol.Window {
+// chooseWindows returns the range from the first window that the key will soon need and lacks, or zero.
+//
+// A restart loses every window that was requested, even in vain, and each of their rounds then takes an exchange of
+// skips. So none is requested without a quorum, and a range is only as long as its rounds are expected to need.
+func (r *grantRequester) chooseWindows(grantees []*base.Endpoint) protocol.WindowRange {
 	round, height, validators := r.View.Round, r.GetHeight(), r.View.State.Validators
 	_, isValidator := validators.IndexOf(r.Address)
-	isDue := round+1 >= protocol.FirstWindowRoundCount || r.isCollectionHeard || isResumed(r.Context)
+	isKeyResumed := isResumed(r.Context)
+	isDue := round+1 >= protocol.FirstWindowRoundCount || r.isCollectionHeard || isKeyResumed
 	hasQuorum := r.View.Reachable == nil || validators.HasQuorum(validators.SumPower(r.View.Reachable))
 	if !isValidator || !isDue || !hasQuorum || len(grantees) == 0 {
-		return protocol.Window{}
+		return protocol.WindowRange{}
 	}
 	firstRound := max(round, protocol.FirstWindowRoundCount)
 	if fenced := grantees[0].Status.FencedRounds; fenced.Height == height {
 		firstRound = max(firstRound, fenced.Round+1)
 	}
-	window := protocol.FindWindow(height, firstRound)
-	for r.isRefused(window) && !hasGrant(grantees, window) {
-		window.Index++
+	var windows protocol.WindowRange
+	lastRound := max(firstRound, round+1)
+	switch {
+	case r.isDecided:
+		firstRound, lastRound = round, round
+	case isKeyResumed || r.isHaltProofHeard:
+		// An earlier process may hold the first window, and no claim can be in force at the next height.
+		lastRound, windows.LaterCount, windows.CoversNextHeight = firstRound+recoveryRoundCount, 1, true
+	case r.IsLive():
+		// The rounds of absent proposers pass at once, and all but one recur at the next height.
+		lastRound = r.findReachableProposal(firstRound)
+		windows.CoversNextHeight = lastRound > protocol.FirstWindowRoundCount
 	}
-	next := protocol.FindWindow(height, round+renewalRoundCount)
-	if hasGrant(grantees, window) && next.Index > window.Index {
-		window = next
+	// The claim of the next height may name other processes, such as the target of a migration.
+	windows.CoversNextHeight = windows.CoversNextHeight && r.GetSequence(height) == r.GetSequence(height+1)
+	lastIndex := protocol.FindWindow(height, lastRound).Index
+	for window := protocol.FindWindow(height, firstRound); window.Index <= lastIndex; window.Index++ {
+		switch {
+		case hasGrant(grantees, window):
+		case !r.isRefused(window):
+			windows.First = window
+			windows.LaterCount = min(max(windows.LaterCount, lastIndex-window.Index), protocol.MaxRequestWindows-1)
+			return windows
+		case !r.isDecided:
+			lastIndex = max(lastIndex, window.Index+1)
+		}
 	}
-	if hasGrant(grantees, window) || r.isRefused(window) {
-		return protocol.Window{}
+	return protocol.WindowRange{}
+}
+
+// findReachableProposal returns the first round from firstRound on whose proposer is reachable, within one request.
+func (r *grantRequester) findReachableProposal(firstRound int32) int32 {
+	round, reachable := firstRound, r.View.Reachable
+	lastIndex := protocol.FindWindow(0, firstRound).Index + protocol.MaxRequestWindows - 1
+	for reachable != nil && !reachable.Has(r.View.State.Validators.ProposerAt(round)) &&
+		protocol.FindWindow(0, round+1).Index <= lastIndex {
+		round++
 	}
-	return window
+	return round
 }
 
 func (r *grantRequester) observeChallenge(challenge *proofpb.Challenge) {
 	r.isCollectionHeard = r.isCollectionHeard || requestsGrants(challenge)
+	r.isHaltProofHeard = r.isHaltProofHeard || slices.ContainsFunc(challenge.Requests,
+		func(request *proofpb.AttestationRequest) bool { return len(request.GetNonces()) > 0 })
 }
 
 func requestsGrants(challenge *proofpb.Challenge) bool {
@@ -134,15 +168,18 @@ func (r *grantRequester) handleBundle(origin chain.Address, bundle *proofpb.Bund
 }
 
 func (r *grantRequester) handleSigned(endpoint *base.Endpoint, signed *protocol.GrantRequest) {
-	if held := r.requests[endpoint]; held != nil && signed.Window == r.window && signed.Validator == r.Address {
+	if held := r.requests[endpoint]; held != nil && signed.WindowRange == r.windows && signed.Validator == r.Address {
 		held.signed, r.nextRequest, r.nextEvaluation = signed, 0, 0
 	}
 }
 
 func (r *grantRequester) advanceGrants() {
 	grantees := listGrantees(r.Context)
-	if window := r.chooseWindow(grantees); window != r.window {
-		r.window, r.requests, r.isGranted, r.refusalDeadline = window, nil, false, 0
+	if windows := r.chooseWindows(grantees); windows.First != r.window {
+		r.window, r.isGranted, r.refusalDeadline, r.nextEvaluation = windows.First, false, 0, 0
+		if !r.windows.Contains(r.window) {
+			r.windows, r.requests = windows, nil
+		}
 	}
 	if r.window == (protocol.Window{}) {
 		return
@@ -152,7 +189,7 @@ func (r *grantRequester) advanceGrants() {
 		return
 	}
 	if r.TryPoll(&r.nextEvaluation, base.RetryInterval) && r.evaluateBundles(grantees, signed) {
-		r.refusedWindows = base.AppendBounded(r.refusedWindows, r.window, protocol.MaxGrantRequests)
+		r.refusedWindows = base.AppendBounded(r.refusedWindows, r.window, 2*protocol.MaxRequestWindows)
 		r.advanceGrants()
 		return
 	}
@@ -178,7 +215,7 @@ func (r *grantRequester) fetchRequests(grantees []*base.Endpoint) (signed []prot
 			signed = append(signed, *held.signed)
 		} else if r.TryRetry(&held.backoff, base.RetryInterval) {
 			r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{
-				Control: &protocol.NodeControl{SignGrant: new(r.window)},
+				Control: &protocol.NodeControl{SignGrant: new(r.windows)},
 			})
 		}
 	}
@@ -190,18 +227,18 @@ func (r *grantRequester) fetchRequests(grantees []*base.Endpoint) (signed []prot
 func (r *grantRequester) evaluateBundles(grantees []*base.Endpoint, signed []protocol.GrantRequest) (isRefused bool) {
 	isRefused, r.isGranted = true, false
 	for _, request := range signed {
-		hasStored := proof.NewGrantFilter(request.Grant, request.Grant)
-		entries, verdict := r.prover.selectEntries(hasStored, r.attesters.JudgeGrant)
+		grant := request.GetGrant(r.window)
+		entries, verdict := r.prover.selectEntries(proof.NewGrantFilter(grant.Height, grant), r.attesters.JudgeGrant)
 		if verdict != proof.Sufficient {
-			isRefused = isRefused && r.awaitRefusal(request.Grant, entries)
+			isRefused = isRefused && r.awaitRefusal(grant, entries)
 			continue
 		}
 		isRefused, r.isGranted = false, true
 		// Replicas read neither field. They make sendEvidence treat another grant as new.
-		evidence := protocol.Evidence{Kind: protocol.EvidenceGrant, Round: request.Index}
+		evidence := protocol.Evidence{Kind: protocol.EvidenceGrant, Round: grant.Index}
 		evidence.Nonce = protocol.GetTag(request.Target)
 		for _, endpoint := range grantees {
-			if own := r.requests[endpoint].signed; own == nil || own.Grant == request.Grant {
+			if own := r.requests[endpoint].signed; own == nil || own.Target == request.Target {
 				r.prover.sendEvidence(endpoint, evidence, entries, protocol.Certificate{})
 			}
 		}
@@ -212,7 +249,7 @@ func (r *grantRequester) evaluateBundles(grantees []*base.Endpoint, signed []pro
 // awaitRefusal reports whether to give up grant, which only the authors of granting have stored. If less than a third
 // has refused it, slow answers get the quiet period, so that a liar among the fast ones does not cost every window.
 func (r *grantRequester) awaitRefusal(grant protocol.Grant, granting []proof.Entry) bool {
-	answers, verdict := r.prover.selectEntries(proof.NewGrantAnswerFilter(grant), r.attesters.JudgeGrant)
+	answers, verdict := r.prover.selectEntries(proof.NewGrantAnswerFilter(grant.Height, grant), r.attesters.JudgeGrant)
 	if verdict != proof.Sufficient {
 		return false
 	}
@@ -222,7 +259,7 @@ func (r *grantRequester) awaitRefusal(grant protocol.Grant, granting []proof.Ent
 }
 
 func addGrantRequest(request *proofpb.AttestationRequest, grant protocol.GrantRequest) {
-	if !slices.Contains(proof.DecodeGrantRequests(grant.Height, request), grant) {
+	if !slices.Contains(proof.DecodeGrantRequests(grant.First.Height, request), grant) {
 		request.Grants = base.AppendBounded(request.Grants, proofenc.EncodeGrantRequest(grant), protocol.MaxGrantRequests)
 	}
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
-// maxSharedHeights covers the current height, and a halt that has passed.
-const maxSharedHeights = 2
+// maxSharedHeights covers the current height, the decided one, and a halt that has passed.
+const maxSharedHeights = 3
 
 // Shared gives the coordinators of one node one budget for broadcasts, and lets them decode, verify and encode once
 // what they have in common. The zero value is empty.
