@@ -451,6 +451,7 @@ All entries, by component:
 | [A stranger filled a node's memory before genesis_time](bugs/packets-before-genesis-time.md) | fixed |
 | [One message of routes hung a node](bugs/routes-with-one-prefix.md) | fixed |
 | [A peer without stake could still set the work of several handlers](bugs/strangers-set-the-work-of-handlers.md) | fixed |
+| [A peer that lied about its distance kept claims and evidence from the proposers](bugs/lying-distance-drops-claims.md) | **partly open** |
 | [A congested validator banned its honest sentry](bugs/slow-peer-is-banned.md) | fixed |
 | [Over 30 validator nodes behind one sentry evicted each other](bugs/sentry-admits-thirty-nodes.md) | fixed |
 | [A sentry served blocks at 6.9 MB/s on any link](bugs/serving-rate-never-rises.md) | fixed |

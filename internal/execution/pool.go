@@ -20,6 +20,8 @@ type pool struct {
 	forwardSignal platform.Signal
 	// evidenceSignal tells EvidenceFiles that the evidence may have changed.
 	evidenceSignal platform.Signal
+	// stalledCount is the number of blocks in a row that have left every local entry in the pool.
+	stalledCount int
 }
 
 type poolEntry[Item any] struct {
@@ -72,6 +74,7 @@ func (p *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) er
 func (p *pool) dropCommitted(state *chain.State) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	localCount := p.countLocalItems()
 	maps.DeleteFunc(p.claims, func(validator chain.PublicKey, entry poolEntry[*chain.Claim]) bool {
 		if latest := state.Claims.Get(validator).Latest; latest != nil {
 			return latest.Sequence >= entry.item.Sequence
@@ -80,9 +83,33 @@ func (p *pool) dropCommitted(state *chain.State) {
 		return !isValidator
 	})
 	p.dropStaleEvidence(state)
+	if p.stalledCount++; localCount == 0 || p.countLocalItems() < localCount {
+		p.stalledCount = 0
+	}
 	if len(p.claims)+len(p.evidence) > 0 {
 		p.forwardSignal.Send()
 	}
+}
+
+// countLocalItems requires mutex.
+func (p *pool) countLocalItems() (count int) {
+	for _, entry := range p.claims {
+		if entry.isLocal {
+			count++
+		}
+	}
+	for _, entry := range p.evidence {
+		if entry.isLocal {
+			count += len(entry.item)
+		}
+	}
+	return count
+}
+
+func (p *pool) getStalledCount() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.stalledCount
 }
 
 // listItems returns up to limit items in random order, so that none is always left out.

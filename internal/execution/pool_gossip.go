@@ -27,6 +27,10 @@ const (
 	minRepeatInterval      = 250 * time.Millisecond
 	repeatIntervalPerClaim = time.Millisecond
 	maxRepeatExponent      = 4
+	// Items are broadcast once minBroadcastGap blocks have committed none of them, since a peer that lies about its
+	// distance can attract and drop what is sent to the proposers. The gap doubles up to maxBroadcastGap.
+	minBroadcastGap = 8
+	maxBroadcastGap = 64
 )
 
 // PoolGossip carries claims and evidence from their origin to the next proposers, until they commit. The traffic is
@@ -45,6 +49,8 @@ type PoolGossip struct {
 	passHeight  int64
 	passRound   int32
 	repeatCount int
+	// broadcastStalledCount is pool.stalledCount at the last broadcast.
+	broadcastStalledCount int
 }
 
 type sentClaim struct {
@@ -53,7 +59,7 @@ type sentClaim struct {
 }
 
 // NewPoolGossip returns the pool's network side. send delivers a payload, best effort, to
-// HandleMessage on the nodes of a validator.
+// HandleMessage on the nodes of a validator, or on all nodes if to is zero.
 func NewPoolGossip(executor *Executor, send func(to chain.Address, payload []byte)) *PoolGossip {
 	return &PoolGossip{executor: executor, send: send, received: make(chan func(*chain.State) error, maxQueuedPoolItems)}
 }
@@ -156,10 +162,25 @@ func (g *PoolGossip) forwardLocalItems(includesEvidence bool) <-chan time.Time {
 			g.sendItems(proposer, claims, evidence)
 		}
 	}
+	if includesEvidence && g.takeBroadcastTurn() {
+		g.sendItems(chain.Address{}, claims, evidence)
+	}
 	if len(claims) == 0 {
 		return nil
 	}
 	return time.After(interval<<g.repeatCount - time.Since(g.passStart))
+}
+
+func (g *PoolGossip) takeBroadcastTurn() bool {
+	stalledCount := g.executor.pool.getStalledCount()
+	if stalledCount < g.broadcastStalledCount {
+		g.broadcastStalledCount = 0
+	}
+	if stalledCount-g.broadcastStalledCount < min(max(g.broadcastStalledCount, minBroadcastGap), maxBroadcastGap) {
+		return false
+	}
+	g.broadcastStalledCount = stalledCount
+	return true
 }
 
 func (g *PoolGossip) sendItems(proposer chain.Address, claims []*chain.Claim, evidence [][]byte) {

@@ -222,6 +222,47 @@ func TestForwardEveryClaimOnceAndRepeatItWithinHeight(t *testing.T) {
 	})
 }
 
+func TestBroadcastItemsThatDoNotReachProposers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := executiontest.NewNetwork(t, 0, slices.Repeat([]int64{10}, 20)...)
+		origin, proposer := network.StartNode(t, executiontest.Options{}), network.StartNode(t, executiontest.Options{})
+		var broadcastCount atomic.Int64
+		var isDelivered atomic.Bool
+		receiver := execution.NewPoolGossip(proposer.Executor, nil)
+		// A peer attracts every message to a validator, and drops it.
+		sender := execution.NewPoolGossip(origin.Executor, func(to chain.Address, payload []byte) {
+			if to == (chain.Address{}) {
+				if broadcastCount.Add(1); isDelivered.Load() {
+					assert.NoError(t, receiver.HandleMessage(payload))
+				}
+			}
+		})
+		for _, gossip := range []*execution.PoolGossip{sender, receiver} {
+			go func() { assert.NoError(t, gossip.Run(t.Context())) }()
+		}
+		requireBroadcasts := func(blockCount int, expectedCount int64) {
+			t.Helper()
+			for range blockCount {
+				require.NoError(t, origin.ApplyBlock(t.Context(), proposer.CommitBlock(t)))
+				synctest.Wait()
+			}
+			require.Equal(t, expectedCount, broadcastCount.Load())
+		}
+		requireBroadcasts(10, 0)
+		state := origin.State()
+		require.NoError(t, origin.SubmitClaim(newClaim(network, state, 0)))
+		require.NoError(t, origin.SubmitEvidence(newEvidence(t, network, state.Validators, 1, state.Height)))
+		requireBroadcasts(7, 0)
+		requireBroadcasts(8, 1)
+		isDelivered.Store(true)
+		requireBroadcasts(1, 2)
+		block := proposer.ProposeBlock(t)
+		require.Len(t, block.Claims, 1)
+		require.Len(t, block.Evidence, 1)
+		requireBroadcasts(20, 2)
+	})
+}
+
 func FuzzHandlePoolMessage(f *testing.F) {
 	network, node := startNode(f)
 	f.Add(chain.MustMarshal(&executionpb.PoolMessage{

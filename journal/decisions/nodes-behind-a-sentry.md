@@ -18,6 +18,9 @@ the 28.6% of `jisoo.json` give 154 slots for 120 nodes, although its smallest no
 
 A further slot has a connection and a feed of votes. Its lanes and blocks come from the budgets that any peer could already use, so the unconditional load stays at eight copies.
 
+On real processes that shared three cores, 60 and 120 validators behind one sentry each signed all of 25 or 26 blocks, in one run each. All 808 and 101 accepted transactions of 4 kB committed.
+A sentry at a full uplink was not run.
+
 ## Costs
 
 - An operator with 10% of the power can hold 51 further connections to each node without keys, and gets the votes on each. This was calculated, not run.
