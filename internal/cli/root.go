@@ -16,13 +16,17 @@ import (
 )
 
 // Main runs the command line and returns the exit code. SIGINT, SIGTERM and SIGHUP cancel the
-// command's context; a second signal ends the process.
+// command's context; a second signal ends the process. SIGHUP stays ignored under nohup.
 func Main() int {
 	root := newRootCommand()
 	if startsAdaptiveNode(root, os.Args[1:]) {
 		platform.RelaxMonitorThread() // It would lose a signal that has been caught.
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) {
+		stopSignals = append(stopSignals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	if err := root.ExecuteContext(ctx); err != nil {
