@@ -406,6 +406,7 @@ All entries, by component:
 | [At a halt height, node status lists running validators as missing](bugs/stopped-nodes-look-missing.md) | fixed |
 | [An upgrade replaced the vote extensions of its block, and halted the chain](bugs/extensions-of-an-upgrade-block.md) | fixed |
 | [A follower that took over the keys lacked the last vote extensions](bugs/follower-lacks-extensions.md) | fixed |
+| [An unsigned vote extension was lost with its disk](bugs/extension-lost-with-data.md) | **open** |
 | [Large vote extensions cost a node with many keys half of its blocks](bugs/extensions-of-many-keys.md) | fixed |
 | [A standby's bad vote extension displaced its primary's](bugs/standby-extension-displaces-primary.md) | fixed |
 | [Resumption took 40 s after applications had hung for ten minutes](bugs/late-resumption-after-hung-applications.md) | fixed |
@@ -713,6 +714,7 @@ All entries, by component:
 | [Three violations in the record of clients without a confirmed cause (open)](bugs/unrepeated-record-violations.md) | **open** |
 | [The upgrade test's set-up fails when 0.1.0 falls behind](bugs/upgrade-test-on-starved-host.md) | **open** |
 | [The signal for a profile ended a process that was starting](bugs/profile-signal-ends-child.md) | fixed |
+| [A stop during the start failed, and nohup had no effect](bugs/stop-signals.md) | fixed |
 | [A halt test failed for lack of status samples](bugs/halt-without-status-samples.md) | fixed |
 | [partition-settled could have a block in flight](bugs/settled-partition-has-block-in-flight.md) | fixed |
 | [A snapshot test stalled its own chain](bugs/snapshot-test-rejects-polka.md) | fixed |

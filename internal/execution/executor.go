@@ -102,6 +102,8 @@ type Executor struct {
 	powerRange       powerRange
 	extensionAnswers extensionAnswers
 	unfinished       unfinishedBlock
+	// versionChecksum is that of the software version in the last Info.
+	versionChecksum uint32
 }
 
 // Open initializes a new chain, or replays the blocks that the application has not made durable. What it cannot

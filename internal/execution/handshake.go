@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -32,6 +33,7 @@ func (e *Executor) runHandshake(ctx context.Context, mayInitialize bool) error {
 	// A deferred InitChain continues the handshake that reported height 0.
 	if mismatch := e.GetMismatch(); mismatch == nil || !errors.Is(mismatch.Cause, ErrUninitialized) {
 		info, err = e.queryApplicationInfo(ctx)
+		e.versionChecksum = crc32.ChecksumIEEE([]byte(info.GetVersion()))
 	}
 	if err == nil {
 		err = e.alignApplication(ctx, info.LastBlockHeight, info.LastBlockAppHash, mayInitialize)

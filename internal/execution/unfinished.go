@@ -57,7 +57,7 @@ type KnownOutcome struct {
 func (e *Executor) finalizeNewBlock(
 	ctx context.Context, state *chain.State, decision Decision,
 ) (*abci.ResponseFinalizeBlock, *chain.State, error) {
-	started := store.StartedBlock{Height: state.Height + 1}
+	started := store.StartedBlock{Height: state.Height + 1, VersionChecksum: e.versionChecksum}
 	if process, isExternal := e.config.Application.(Process); isExternal {
 		started.ListenerID = process.GetListenerID()
 		if err := e.config.Store.SaveStartedBlock(started); err != nil {
@@ -110,6 +110,7 @@ func (e *Executor) checkUnfinishedBlock(appHeight int64) error {
 	if appHeight+1 != started.Height {
 		return e.config.Store.SaveStartedBlock(store.StartedBlock{})
 	}
+	started.SeemsRestarted = started.SeemsRestarted || started.VersionChecksum != e.versionChecksum
 	// A firewall can refuse a connection too, so a known listener outweighs that sign.
 	if listenerID := process.GetListenerID(); listenerID != "" && started.ListenerID != "" {
 		started.SeemsRestarted = started.SeemsRestarted || listenerID != started.ListenerID

@@ -146,7 +146,9 @@ func TestCommitNoExecutionThatContradictsNextHeader(t *testing.T) {
 }
 
 func TestCommitRefusedBlockOnlyOnCleanState(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
+	type application = executiontest.CounterApplication
+	upgradeUnseen := func(a *application) { a.RestartBehindProxy(); a.Version = "2" }
+	for _, restart := range []func(*application){nil, (*application).Restart, upgradeUnseen} {
 		network, application := executiontest.NewNetwork(t, 0, 10), &executiontest.CounterApplication{}
 		options := executiontest.Options{FS: vfs.NewMem(), WrapApplication: application.Replace}
 		node := network.StartNode(t, options)
@@ -160,8 +162,8 @@ func TestCommitRefusedBlockOnlyOnCleanState(t *testing.T) {
 			require.Nil(t, node.GetMismatch(), "a restarted node gets the refusal again")
 		}
 		require.NoError(t, node.Close())
-		if application.AfterFinalize = nil; isRestarted {
-			application.Restart()
+		if application.AfterFinalize = nil; restart != nil {
+			restart(application)
 			require.NoError(t, network.StartNode(t, options).ApplyBlock(t.Context(), decision))
 		} else {
 			err := network.StartNode(t, options).ApplyBlock(t.Context(), decision)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -212,6 +213,23 @@ func (n *node) restoreExtensions() {
 			return nil
 		})
 	}
+}
+
+// describeMissingExtensions returns an empty string unless the next proposal lacks a quorum of vote extensions.
+func (n *node) describeMissingExtensions() string {
+	head := n.store.Head()
+	if head.Commit == nil || !head.State.Params.HasVoteExtensions(head.State.Height) {
+		return ""
+	}
+	group, changed := n.network.GetExtensions(head.Commit)
+	validators := head.State.LastValidators
+	power := validators.SumPower(group.ListSigners())
+	if changed == nil || validators.HasQuorum(power) {
+		return ""
+	}
+	return fmt.Sprintf("the vote extensions of block %d have only %d of %d power; if a validator has lost its data/ "+
+		"since that block, empty the data of both its node and its application, so that it extends the block again",
+		head.State.Height, power, validators.TotalPower())
 }
 
 // addLastExtensions gives the request for a block in round the extensions of its last commit. If a quorum of that

@@ -50,6 +50,9 @@ func (n *node) getStatus() rpc.Status {
 	if status.IsAtHaltHeight && status.IsCatchingUp {
 		problems = append(problems, "the chain has continued past halt_height; upgrade the node and remove that setting")
 	}
+	if status.IsHalted {
+		problems = append(problems, n.describeMissingExtensions())
+	}
 	status.Problems = slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -21,6 +21,8 @@ type StartedBlock struct {
 	Height int64
 	// ListenerID identifies the socket on which the application listened, or is empty if that is unknown.
 	ListenerID string
+	// VersionChecksum is that of the software version in the application's Info.
+	VersionChecksum uint32 `json:",omitempty"`
 	// SeemsRestarted is set if the application, or a proxy before it, has restarted since that request.
 	SeemsRestarted bool `json:",omitempty"`
 	// IsRefused is set if the application has answered with an error, possibly after it had executed the transactions.

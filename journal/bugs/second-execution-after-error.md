@@ -8,6 +8,9 @@
 
 **Fix:** The record stays, marked as refused. The block still executes at once. If it now succeeds and the application does not seem restarted, it is [judged as a repetition](../decisions/unfinished-block.md).
 
-**Cost:** A Cosmos SDK application on another machine that is replaced while its node is stopped, and starts first, needs one more restart.
+**A regression:** The same model then upgraded an application in another container while its node was stopped. The node took the new process for the old one, and asked for a further restart.
+Another `version` in `Info` now counts as a restart. Its `data` and `app_version` do not, since an uncommitted block can change them.
+
+**Cost:** Such an upgrade still needs one more restart if it keeps the `version`.
 
 **Test:** `TestCommitRefusedBlockOnlyOnCleanState`. It replaces the assertion that a refusal erases the record, and still requires the repeated refusal.

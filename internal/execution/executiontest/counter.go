@@ -17,7 +17,8 @@ import (
 // SDK application, it executes a block on top of an uncommitted one.
 type CounterApplication struct {
 	abci.BaseApplication
-	Height int64
+	Height  int64
+	Version string
 	// BlockReward is added to the state by each execution.
 	BlockReward                                              byte
 	DiscardsUncommitted, IgnoresCommit, HasRefusedConnection bool
@@ -72,7 +73,7 @@ func (a *CounterApplication) Info(context.Context, *abci.RequestInfo) (*abci.Res
 	if a.HasLaggingHash {
 		state = a.previous
 	}
-	return &abci.ResponseInfo{LastBlockHeight: a.Height, LastBlockAppHash: state[:]}, nil
+	return &abci.ResponseInfo{Version: a.Version, LastBlockHeight: a.Height, LastBlockAppHash: state[:]}, nil
 }
 
 // FinalizeBlock gives code 1 to a transaction that is not the next sequence number.
