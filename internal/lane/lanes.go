@@ -58,9 +58,17 @@ func (l *Lanes) SetProvenHeight(height int64) { l.table.provenHeight = height }
 // IsPaused reports whether the node is so far behind that it follows no lane.
 func (l *Lanes) IsPaused() bool { return l.table.sites.isPaused }
 
+// updatePause lets clients wait for a lane anew once the node follows the lanes again.
+func (l *Lanes) updatePause() {
+	wasPaused := l.IsPaused()
+	if l.table.updatePause(); wasPaused && !l.IsPaused() {
+		l.origin.laneWaitEnd = l.table.mesh.Now() + maxLaneWait
+	}
+}
+
 func (l *Lanes) handleTick() {
 	l.table.expireLanes()
-	l.table.updatePause()
+	l.updatePause()
 	l.table.updateWeights()
 	measured := l.table.measureStrain()
 	l.owner.reportLag(measured.ownLag)
@@ -127,6 +135,9 @@ func (l *Lanes) HandleCommit(commit Commit) {
 	l.table.capacity.applyCommit(commit, l.table.mesh.Now())
 	l.raiseCongestedRate()
 	l.table.sites.recordCommit(commit.Height)
+	if l.IsPaused() { // Clients return as soon as the node has caught up, which can be long after its last lane.
+		l.updatePause()
+	}
 	l.table.rankLanes()
 	l.origin.auditStream()
 }

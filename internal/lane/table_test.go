@@ -25,3 +25,15 @@ func TestNodeThatStaysBehindFollowsLanesAgainUnlessItIsBusy(t *testing.T) {
 		require.Equal(t, isPaused, len(distant.table.views) == 0, "load %v", load)
 	}
 }
+
+func TestClientWaitsForALaneAfterASnapshot(t *testing.T) {
+	c := startChain(t, chainOptions{powers: followerPowers})
+	follower := c.nodes[4]
+	follower.isBehind = true
+	c.waitUntil(2*maxCatchUpLag*time.Second, "a pause", follower.IsPaused)
+	c.Run(2 * maxLaneWait)
+	follower.isBehind = false
+	follower.Call(func() { follower.HandleCommit(c.commit) })
+	require.ErrorIs(t, follower.submitNew(testTransactionBytes, 1).refusal, ErrLanePending)
+	c.waitUntil(2*time.Second, "a lane", func() bool { return !follower.GetStatus().IsCutOff })
+}
