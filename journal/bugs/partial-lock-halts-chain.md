@@ -8,5 +8,5 @@ After `signer resume`, the key refuses that node's nil prevote, and a chain that
 **Cause:** That fix, before which the chain resumed. Six bytes of the block's hash are too few to sign a substitute, and the signer cannot
 know that no node has committed the block.
 
-**Open:** No fix was attempted. Restarting the node, which status suggests first, does not help. `key export` to the node's key file resumes
+**Open:** No fix was attempted. Restarting the node does not help, and the status no longer suggests it for that node. `key export` to the node's key file resumes
 the chain, and is safe only if no node has committed the block.

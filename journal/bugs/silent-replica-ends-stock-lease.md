@@ -7,4 +7,6 @@
 
 **Cause, by reading:** [A silent replica needs a new peer proof](024-silent-replica.md). Replica a is then the only member, and `trackMinority` leaves the epoch.
 
-**Open:** No fix was attempted.
+**Fix:** The two surviving processes [renew the lease](../decisions/lease-renewal.md) in a new epoch.
+
+**Tests:** `safety/lease` `TestLeaseOutlastsSilentReplicaAndOneRestart`, and the script.

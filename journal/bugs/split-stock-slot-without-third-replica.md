@@ -7,4 +7,7 @@ A chain that needs the key halts until the third replica returns (`test/known/st
 
 **Cause, by reading:** `NoteQueryAnswer` takes a winner only from both peers, or from a key holder that has issued it.
 
-**Open:** No fix was attempted. It needs a new rule for deciding a slot, and so a change of `spec/stockslot.pml` first.
+**Fix:** After 10 s of a halt, the two replicas [renew the lease](../decisions/lease-renewal.md) in a new epoch, whose boundary decides the slot.
+Meanwhile the status asks for the third replica, where it advised a restart of the node.
+
+**Tests:** `safety/lease` `TestKeyHoldersDecideSplitSlotWithoutWitness` and `TestKeyHolderAndWitnessDecideSplitSlot`, and the script.

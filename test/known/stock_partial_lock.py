@@ -35,6 +35,10 @@ def check_partial_lock():
         return True, "the prevote of round 1 was not refused"
     if wait_until(lambda: proposer.get_height() >= 1, 30):
         return True, "the chain resumed"
+    status_text = cluster.get_status_text()
+    print_log(status_text)
+    if "Restart the node." in status_text or "signer pin" in status_text:
+        return False, "the status has a remedy that does not help"
     return False, "no block within 30 s of the refused prevote"
 
 

@@ -1,4 +1,3 @@
-# Expected failure (race): no progress within 45 s .* all replicas running
 """Replica b is paused for 5 s, and the witness restarts before b returns. Only one replica has restarted, so the lease must continue.
 
 CONTROL=1 restarts the witness 3 s after b has returned.

@@ -1,4 +1,3 @@
-# Expected failure (race): no progress within 45 s .* two connected replicas
 """The witness is down, and the link between a and b fails for 2 s. The chain needs the key, and must go on after the cut.
 
 CONTROL=1 leaves the witness running.

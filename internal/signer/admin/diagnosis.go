@@ -287,6 +287,9 @@ func diagnoseNodes(key KeyReport) Problem {
 		problem.Summary = "not signing; its node's requests are refused: " + key.Refusal
 		problem.Remedy = "Correct the node. If the genesis file was corrected before the launch, run " +
 			"`haltsafe signer pin --genesis FILE`."
+		if key.Stock {
+			problem.Remedy = "If the key is fenced, follow that remedy. Otherwise check the node's chain ID and height."
+		}
 	case key.awaitsCurrentNode():
 		problem.Severity = SeverityWarning
 		problem.Summary = "whether it signs is unknown, because its nodes have shown neither a recent block nor a halt"

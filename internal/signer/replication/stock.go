@@ -82,6 +82,15 @@ func (r stockPolicy) isAbandoned(key *keyState, _ *safety.Entry, refusalCount in
 	return refusalCount > 0 && refusalCount >= r.countLiveMembers(key.GetLatestGroup())-1
 }
 
+// hasUndecidedSlot reports whether one member is down, and the other has refused the vote at the mark of a stock key.
+// It omits a prevote after a lock: a new epoch might choose one that breaks the lock, and must then withhold it.
+func (r *Replica) hasUndecidedSlot(key *keyState) bool {
+	entry := key.FindEntry(key.GetHighWaterMark())
+	return entry != nil && !entry.IsIssued() && entry.UserData != nil && entry.Step != chain.StepProposal &&
+		r.countLiveMembers(key.GetLatestGroup()) == r.config.Count-1 && r.isLost(key, entry) &&
+		key.getHighestLock(entry.Position).Height == 0
+}
+
 // getTakeoverTime returns the time from which a stock request may be accepted.
 func (q *request) getTakeoverTime() time.Duration {
 	message := q.Message

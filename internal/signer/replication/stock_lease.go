@@ -79,6 +79,10 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	if state.Epoch == 0 || !key.holder.IsLeased(state.Log.HighWaterMark.Height+1) {
 		state.Log.Votes = key.ListRecentVotes()
 	}
+	for index, incarnation := range group.GetIncarnations() {
+		state.Processes[index], state.IsConfirmed[index] = incarnation.Random, group.IsConfirmed(index)
+	}
+	state.HasUndecidedSlot = r.hasUndecidedSlot(key)
 	for _, peer := range r.peers {
 		state.IsPeerAlive[peer.index] = peer.isAlive(key.holder.GetPeerProcess(peer.index), r.now)
 	}
@@ -103,7 +107,8 @@ func (r *Replica) advanceLease(key *keyState) {
 			r.advanceLease(key)
 		})
 	}
-	message := r.refreshHolder(key).GetMessage()
+	r.refreshHolder(key).RenewLease()
+	message := key.holder.GetMessage()
 	message.RecoveryHeight = key.recoveryHeight
 	if message == key.sentLease && r.now-key.sentLeaseTime < leaseRepeatInterval {
 		return

@@ -79,8 +79,10 @@ func (l *link) getStatus() AttachmentStatus {
 	rpcProblem := cmp.Or(watcher.GetProblem(status.RPCAddress), watcher.GetProblem(status.ReferenceRPCAddress))
 	redeliveryHeight := l.redeliveryHeight.Load()
 	var view lease.View
+	var lacksReplica, isRefusedByPartialLock bool
 	if key := l.config.Backend.GetKeyStatus(status.Key.ID()); key != nil {
-		view = key.Lease.View
+		view, lacksReplica = key.Lease.View, key.LiveMembers < key.Replica.Count
+		isRefusedByPartialLock = key.Fence != nil && key.Lock.IsPartial()
 	}
 	progress := watcher.GetNodeProgress(status.RPCAddress)
 	status.NodeState = getNodeState(progress, view)
@@ -95,11 +97,18 @@ func (l *link) getStatus() AttachmentStatus {
 		status.IsRedeliveryPending = true
 		status.Problem = "it was refused a vote that the chain may be waiting for"
 		status.Remedy = "Wait while the replica sends the vote to the node's peer port."
+	case hasLostVote && isRefusedByPartialLock:
+		status.IsVoteOverdue = true
+		status.Problem = "the key's lock has refused its prevote"
+		status.Remedy = "Follow the remedy for the key."
 	case hasLostVote:
 		status.NeedsRestart = true
 		status.Problem = "it lacks a vote that the chain may be waiting for, and does not ask for it again"
 		status.Remedy = "Restart the node. If that repeats, let this replica connect to the node's peer port."
-		if last := l.requester.lastAnswer.Load(); last != nil && last.isClosed {
+		if last := l.requester.lastAnswer.Load(); last != nil && last.isClosed && lacksReplica {
+			status.Remedy = "Start or reconnect the absent replica: the others have not agreed on the node's last vote. " +
+				"In most cases they do so themselves within 20 s of a halt."
+		} else if last != nil && last.isClosed {
 			status.Remedy += " Its last vote was for a slot whose message too few replicas know. If that repeats, " +
 				"the chain needs the votes of other validators."
 		}

@@ -3,6 +3,7 @@ package lease
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -47,7 +48,7 @@ func (h *Holder) AdvanceEpoch(now time.Duration) (EpochConfig, bool) {
 	next := h.epochConfig
 	if next.Epoch == 0 {
 		next = h.chooseEpochConfig(now)
-	} else if h.trackMinority(now) {
+	} else if h.trackMinority(now) || h.mustRenewForSlot() {
 		next = EpochConfig{}
 	}
 	if next.Epoch == h.epochConfig.Epoch {
@@ -90,6 +91,17 @@ func (h *Holder) trackMinority(now time.Duration) bool {
 		return true
 	}
 	return h.trackWait(now, outsiderCount+pendingCount > 0, timeout)
+}
+
+// mustRenewForSlot reports whether the chain is halted at a slot that only the Boundary of a next epoch can decide.
+// With three key holders it cannot, and a replica on release 0.4.0 renews no lease.
+func (h *Holder) mustRenewForSlot() bool {
+	if !h.replica.HasUndecidedSlot || h.replica.Log.IsRecovering || !slices.Contains(h.replica.Witnesses[:], true) {
+		return false
+	}
+	view, height := h.getView(), h.replica.Log.HighWaterMark.Height
+	return view.IsHalted && view.Height+1 == height && h.terms.Held.Contains(height) &&
+		h.countReplicas(func(message Message) bool { return !message.KnowsNonceClaims }) == 0
 }
 
 // chooseEpochConfig returns a peer's configuration that lists this process, a new one, or none.

@@ -23,8 +23,10 @@ type Message struct {
 	EpochNumber   uint64        `json:"epoch_number,omitempty"`
 	// Reservation is the epoch of the Transfer that the replica has reserved for that of EpochConfig.
 	Reservation Epoch `json:"pledge,omitempty"`
-	Terms       Terms `json:"terms,omitzero"`
-	View        View  `json:"view,omitzero"`
+	// FormerEpoch is the one whose lease the replica has reserved for that of EpochConfig.
+	FormerEpoch FormerEpoch `json:"former_epoch,omitzero"`
+	Terms       Terms       `json:"terms,omitzero"`
+	View        View        `json:"view,omitzero"`
 	// Log is zero once the epoch holds a lease, so that a vote does not change the message.
 	Log LogSummary `json:"log,omitzero"`
 	// Promotion makes a node the active one, because it had the block where the active node voted nil.
@@ -53,6 +55,12 @@ type Replica struct {
 	// HasMajority means that EpochNumber is durable, and that the replica can sign with a live member of its epoch, or
 	// alone.
 	HasMajority bool
+	// Processes has, by index, the random number of the process that is registered in Epoch, or zero after its eviction.
+	// IsConfirmed marks the peers among those that are members.
+	Processes   [maxReplicas]uint64
+	IsConfirmed [maxReplicas]bool
+	// HasUndecidedSlot means that one member is down, and the other has refused the vote at this replica's mark.
+	HasUndecidedSlot bool
 	// IsPeerAlive says, by index, whether the sender of the last Message still runs.
 	IsPeerAlive [maxReplicas]bool
 	// HasRPC means that an attachment of the key, on any replica, has an RPC address.
@@ -85,6 +93,9 @@ type Holder struct {
 	immediateLeaveEnd time.Duration
 	inheritance       inheritance
 	leaseRelease      *LeaseRelease
+	// membership is the FormerEpoch that the present epoch will become.
+	membership FormerEpoch
+	renewal    renewal
 
 	terms    Terms
 	view     View
@@ -110,8 +121,10 @@ func NewHolder(seed chain.Hash, stop Stop) *Holder {
 func (h *Holder) SetReplica(replica Replica) {
 	h.replica = replica
 	if replica.Epoch != h.epochConfig.Epoch {
+		h.membership.WasEvicted[replica.Index] = true
 		h.changeEpoch(EpochConfig{Epoch: replica.Epoch})
 	}
+	h.trackMembers()
 	h.advanceInheritance()
 }
 
@@ -119,6 +132,7 @@ func (h *Holder) changeEpoch(epochConfig EpochConfig) {
 	if h.epochConfig.Epoch != 0 {
 		h.generation++
 	}
+	h.storeRenewal(epochConfig.Epoch)
 	h.epochConfig = epochConfig
 	h.waitStart = 0
 	h.baseline = baseline{}
@@ -165,7 +179,7 @@ func (h *Holder) GetMessage() Message {
 		InitialMember: InitialMember{h.replica.Incarnation, h.generation}, EpochConfig: h.epochConfig,
 		HasMajority: h.replica.HasMajority, EpochNumber: h.replica.EpochNumber,
 		Reservation: h.getReservation(), Terms: h.terms, View: h.view, Promotion: h.promotion,
-		FreedHeight: h.freedHeight, LaggingNode: h.laggingNode, KnowsNonceClaims: true,
+		FreedHeight: h.freedHeight, LaggingNode: h.laggingNode, KnowsNonceClaims: true, FormerEpoch: h.getFormerEpoch(),
 	}
 	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
 		message.Log = h.replica.Log

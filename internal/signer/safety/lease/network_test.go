@@ -47,6 +47,8 @@ type network struct {
 	nodeID uint64
 	// reachesPeerPort is that of the next requests.
 	reachesPeerPort bool
+	// isHalted is that of the next observations.
+	isHalted bool
 	// connections has those of the latest requests to each process, which can still get a reply.
 	connections map[*signertest.Process][]replication.ConnectionID
 }
@@ -158,6 +160,7 @@ func (n *network) showChain(process *signertest.Process, height int64) {
 	process.ObserveChain(n.Now, testKey.ChainID, &lease.Observation{
 		Height: height, HasBlocks: height > 0, Commits: n.commits[max(0, height-1-lease.WindowSize):max(0, height-1)],
 		Powers: map[chain.PublicKey]int64{testKey.PublicKey: n.power}, TotalPower: n.totalPower, Time: int64(n.Now),
+		IsHalted: n.isHalted,
 	})
 	process.Step()
 }

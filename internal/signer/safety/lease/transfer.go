@@ -77,7 +77,7 @@ type LeaseRelease struct {
 // ReleaseLease records the lease for a migration, just before the key is retired.
 func (h *Holder) ReleaseLease(token uint64, members [maxReplicas]chain.Incarnation) {
 	// No epoch is below tagCount, so an unused transfer ends here.
-	h.inheritance.reservedFor = 1
+	h.inheritance.reservedFor, h.renewal = 1, renewal{}
 	if h.epochConfig.Epoch != 0 {
 		h.leaseRelease = &LeaseRelease{Token: token, Members: members, Transfer: Transfer{h.epochConfig.Epoch, h.terms}}
 	}
