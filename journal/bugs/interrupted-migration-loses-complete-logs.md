@@ -10,6 +10,12 @@
 before it sends the record to any replica of the target.
 
 **Rejected:** Keeping the logs complete for every undelivered export, as the report proposed. `delivered` is written last, so the target may have the record, and may have
-voted at the halted height. A truthful resume would then sign that slot again. So the halt remains if the command is killed, or the target fails while it takes the record.
+voted at the halted height. A truthful resume would then sign that slot again.
 
-**Test:** `signer/admin` `TestLogsStayCompleteOnlyIfNoExportWasSent`.
+**Second fix:** After a killed command, `signer resume --key` deleted the stored export, which was the only complete record. On a chain that needed the key, the halt then outlasted two healthy clusters.
+That command now keeps the export unless an RPC shows a block above its mark, and names the repetition of the migration. A target that fails just before the record is sent counts as unsent too.
+
+**No fix is possible** if the target is lost for good once the record may have left. The source then sees the same whether or not the target has voted for a node that has since lost the vote.
+A second phase only moves that window: some message lets the target sign, and its sender cannot know that it did not arrive.
+
+**Tests:** `signer/admin` `TestLogsStayCompleteOnlyIfNoExportWasSent`, which also shows the remaining case, and `TestKilledMigrationStaysRepeatableDuringHalt`.

@@ -49,11 +49,6 @@ The import is also the only remedy for [lost logs](../bugs/final-state-file-afte
 
 The window is small: a file that lacks a committed precommit, or a vote that any node shows, is refused already.
 
-## Open: a log that returns after an empty one (stock-2)
-
-A replica that starts without its volume advances the marker beside it, so the original log then counts as a copy. Advancing the marker only at a log's first vote
-was not built: a native replica also promises attestations and pending claims, and each kind of record would have to advance it. The manual names the condition.
-
 ## Reproductions
 
 Two needed adapted copies, with unchanged checks, and then pass. `repeated_export_abandons_lock` attaches its RPC after the first export, since an RPC that is down now

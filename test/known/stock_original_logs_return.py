@@ -1,4 +1,3 @@
-# Expected failure (race): the chain stays at block \d+ with the original logs
 """In a halt, two replicas start once without their logs, as when a volume is not mounted. They then start with the original logs,
 and the key has signed nothing in between. CONTROL=1 omits the start without the logs.
 """

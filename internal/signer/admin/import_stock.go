@@ -161,10 +161,13 @@ func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, a
 			key.Export = nil
 		}
 	}); err != nil {
-		return err
+		return unsentError{err}
 	}
 	var commands []protocol.Command
 	before := a.sendCommands(ctx, nil, selectKeys(keys...))
+	if err := checkEveryReplica(before); err != nil && len(newKeys) > 0 {
+		return unsentError{err}
+	}
 	statuses := before.groupByKey()
 	isUpgraded := a.checkUpgraded(before) == nil
 	for _, arrival := range arrivals {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -65,4 +66,33 @@ func TestRepeatedImportOfEarlierReleaseCompletesNoLogs(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.admin.ExportKey(t.Context(), keys[0].Name, 0, func(KeyImport) error { return nil })
 	require.ErrorContains(t, err, "its record may be incomplete")
+}
+
+func TestOriginalLogsReturnAfterUnusedEmptyOnes(t *testing.T) {
+	t.Parallel()
+	for _, isEmptyLogUsed := range []bool{false, true} {
+		c, imports := startTestCluster(t), []KeyImport{newTestImport(t, true)}
+		imports[0].Record = &interchange.Record{PublicKey: imports[0].PrivateKey.GetPublicKey()}
+		imports[0].Record.HighWaterMark = chain.Position{Height: 50, Step: chain.StepPrecommit}
+		keys, err := c.admin.ImportKeys(t.Context(), imports)
+		require.NoError(t, err)
+		restartReplicas := func(moveLog func(data string) error) {
+			c.stopReplicas(testReplicaNames...)
+			require.NoError(t, errors.Join(moveLog(c.join("a", "data")), moveLog(c.join("b", "data"))))
+			for _, name := range testReplicaNames {
+				c.startReplica(name, c.join(name))
+			}
+			c.waitUntilJoined(keys[0])
+		}
+		restartReplicas(func(data string) error { return os.Rename(data, data+".original") })
+		restartReplicas(func(string) error { return nil })
+		if isEmptyLogUsed {
+			// The original logs lack this mark.
+			imports[0].Record.HighWaterMark.Height++
+			_, err = c.admin.ImportKeys(t.Context(), imports)
+			require.NoError(t, err)
+		}
+		restartReplicas(func(data string) error { return errors.Join(os.RemoveAll(data), os.Rename(data+".original", data)) })
+		require.Equal(t, !isEmptyLogUsed, hasCompleteLogs(c.admin.readStatuses(t.Context(), keys...)[keys[0].ID()]))
+	}
 }

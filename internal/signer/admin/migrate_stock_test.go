@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/signer/cometbft/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -55,4 +56,26 @@ func (c *testCluster) waitUntilJoined(key registry.Key) {
 		statuses := c.admin.readStatuses(c.t.Context(), key)[key.ID()]
 		return len(statuses) == len(testReplicaNames) && !slices.ContainsFunc(statuses, isPartial)
 	})
+}
+
+func TestKilledMigrationStaysRepeatableDuringHalt(t *testing.T) {
+	t.Parallel()
+	source, target := startTestCluster(t), startTestCluster(t)
+	keys := []registry.Key{source.generateKey("moved")}
+	stock := rpctest.NewChain(t, testChainID, 1, rpctest.NewSigner(60), rpctest.NewValidator(keys[0].PublicKey, 40))
+	require.NoError(t, source.admin.Attach(t.Context(), AttachmentSpec{
+		Key: "moved", Replica: "a", Address: "tcp://" + source.allocateAddress(""), RPCAddress: stock.StartServer(nil),
+	}))
+	source.waitUntilJoined(keys[0])
+	_, err := PrepareMigration(t.Context(), source.admin, target.admin, MigrateOptions{Keys: []string{"moved"}})
+	require.NoError(t, err)
+	_, err = source.admin.exportKeys(t.Context(), keys, target.admin.GetRegistry(), 0)
+	require.NoError(t, err)
+
+	spec := ResumeSpec{ChainID: testChainID, Keys: []string{"moved"}, WasNeverReset: true}
+	_, err = source.admin.ResumeKeys(t.Context(), spec)
+	require.ErrorContains(t, err, "Repeat `haltsafe key migrate`")
+	require.NoError(t, deliverStockKeys(t.Context(), source.admin, target.admin, keys))
+	target.waitUntilJoined(keys[0])
+	require.True(t, hasCompleteLogs(target.admin.readStatuses(t.Context(), keys...)[keys[0].ID()]))
 }

@@ -154,6 +154,11 @@ func (a *Admin) endRetirements(ctx context.Context, keys []registry.Key) error {
 		return err
 	}
 	before := a.GetRegistry()
+	for _, key := range keys {
+		if err := a.checkChainPassesExport(ctx, before.Keys[key.ID()]); err != nil {
+			return err
+		}
+	}
 	if err := a.editKeys(ctx, keys, func(key *registry.Key) {
 		if mayEndRetirement(*key) {
 			key.Export = nil
@@ -172,6 +177,26 @@ func (a *Admin) endRetirements(ctx context.Context, keys []registry.Key) error {
 		}
 	}
 	return a.sendCommands(ctx, commands, noKeys).checkMajority()
+}
+
+// checkChainPassesExport guards the stored record of an unfinished migration. Without it the key must claim a lease, so
+// on a chain that waits for the key, neither cluster could ever sign again.
+func (a *Admin) checkChainPassesExport(ctx context.Context, key registry.Key) error {
+	if key.Export == nil || !mayEndRetirement(key) || !a.GetRegistry().FindWatchedKeys()[key.ID()] {
+		return nil
+	}
+	height := key.Export.History.HighWaterMark.Height
+	for start := time.Now(); ; {
+		reports, _ := a.inspectChain(ctx, key.ChainID, nil)
+		if slices.ContainsFunc(reports, func(report chainwatch.Report) bool { return report.Height > height }) {
+			return nil
+		}
+		if time.Since(start) > majorityTimeout || !platform.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("key %q stays retired, because no RPC shows a block above %d: its target may have voted there, "+
+				"so this cluster could not resume a halted chain. Repeat `haltsafe key migrate`. If the target is lost, repeat "+
+				"this command once a node or a --reference-rpc shows such a block", key.Name, height)
+		}
+	}
 }
 
 func showsHeight(reports []chainwatch.Report, height int64) bool {

@@ -130,6 +130,7 @@ func (s *logState) encodeSnapshot() *signerpb.LogBatch {
 }
 
 func (r *Replica) startWrite() *batch {
+	r.isLogInUse = r.isLogInUse || len(r.pending.votes) > 0
 	r.inFlight = r.pending
 	r.pending = &batch{}
 	for _, key := range r.inFlight.keys {

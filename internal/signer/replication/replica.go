@@ -73,6 +73,7 @@ type Replica struct {
 
 	pending, inFlight *batch
 	hasWritten        bool
+	isLogInUse        bool
 	nextHeartbeat     time.Duration
 	// nextJoinIndex is the index in activeKeys at which repeatJoins continues.
 	nextJoinIndex int
@@ -218,6 +219,7 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 	key.Activate(description, &key.chain.Chain)
 	r.mustApply(key, safety.Started{})
 	key.policy.startKey(key)
+	r.trackLogUse(key)
 	return nil
 }
 

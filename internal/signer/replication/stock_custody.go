@@ -35,6 +35,9 @@ func (r *Replica) retireStockKey(key *keyState, token uint64) {
 func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 	holder := r.refreshHolder(key)
 	defer r.advanceLease(key)
+	if command.Initialize != nil || command.Retire != nil {
+		r.markLogInUse()
+	}
 	switch {
 	case command.Initialize != nil:
 		if command.IsRecovery {

@@ -108,6 +108,7 @@ func (r *Replica) advanceLease(key *keyState) {
 		})
 	}
 	r.refreshHolder(key).RenewLease()
+	r.trackLogUse(key)
 	message := key.holder.GetMessage()
 	message.RecoveryHeight = key.recoveryHeight
 	if message == key.sentLease && r.now-key.sentLeaseTime < leaseRepeatInterval {

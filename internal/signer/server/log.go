@@ -124,6 +124,7 @@ func (w *logWriter) commitBatch(compact bool) error {
 	}
 	server.mutex.Lock()
 	record := take()
+	w.log.SuspendMarkers(!server.replica.IsLogInUse())
 	server.mutex.Unlock()
 	if record == nil {
 		return nil

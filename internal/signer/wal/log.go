@@ -63,8 +63,10 @@ type Log struct {
 
 	marker             *os.File // nil until the first Compact
 	externalMarkerPath string
-	positionCount      int
-	positionTime       time.Time
+	// mustSyncMarkers means that they have not been written since areMarkersSuspended was set.
+	areMarkersSuspended, mustSyncMarkers bool
+	positionCount                        int
+	positionTime                         time.Time
 
 	payload, sectors []byte // reused buffers
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A marker is a file outside the log's directory, which names the last durable batch. It stays when that directory is
-// replaced, by any means. It is never synced, so it can only lag. One lies beside the directory. The external one also
+// replaced, by any means. It is rarely synced, so it can only lag. One lies beside the directory. The external one also
 // outlasts a replacement of the parent, and is written together with the position files.
 const (
 	markerSuffix = ".position"
@@ -22,6 +22,12 @@ const generationStride = 1 << 24
 // SkipGenerations must precede a replica's first Compact. A command that cannot find the external marker may compact an
 // earlier copy of the log, which must stay behind that marker.
 func (l *Log) SkipGenerations() { l.lastBatch.generation += generationStride }
+
+// SuspendMarkers keeps later writes from advancing the markers, so that the log which this one has replaced can return
+// as intact. The first write after a suspension syncs them.
+func (l *Log) SuspendMarkers(isSuspended bool) {
+	l.areMarkersSuspended, l.mustSyncMarkers = isSuspended, l.mustSyncMarkers || l.areMarkersSuspended
+}
 
 // readMarker returns the later marker, or zero if there is none.
 func (l *Log) readMarker() batchID {
@@ -54,6 +60,10 @@ func (l *Log) writeMarker() {
 	if l.marker != nil {
 		l.writeMarkerFile(l.marker)
 	}
+	if l.mustSyncMarkers && !l.areMarkersSuspended {
+		l.writeExternalMarker()
+		l.mustSyncMarkers = false
+	}
 }
 
 func (l *Log) writeExternalMarker() {
@@ -64,5 +74,11 @@ func (l *Log) writeExternalMarker() {
 }
 
 func (l *Log) writeMarkerFile(file *os.File) {
+	if l.areMarkersSuspended {
+		return
+	}
 	_, _ = file.WriteAt(fmt.Appendf(nil, markerFormat, l.lastBatch.generation, l.lastBatch.sequence), 0)
+	if l.mustSyncMarkers {
+		_ = file.Sync()
+	}
 }
