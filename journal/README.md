@@ -177,7 +177,9 @@ All entries, by component:
 
 | Bug | Status |
 |---|---|
-| [Restored replicas report `NOT SIGNING` until their first key is staked](bugs/restored-cluster-before-first-stake.md) | **open** |
+| [Restored replicas report `NOT SIGNING` until their first key is staked](bugs/restored-cluster-before-first-stake.md) | fixed |
+| [Blocks that a node skipped with a snapshot were not counted as missed](bugs/missed-blocks-before-snapshot.md) | **partly open** |
+| [A genesis with an initial height could not be corrected](bugs/correction-with-initial-height.md) | **partly open** |
 | [A revoked administrator stopped all keys through a replica that had missed the revocation](bugs/revoked-administrator-at-returning-replica.md) | **partly open** |
 | [Nodes connected to a revoked replica](bugs/nodes-accept-revoked-replica.md) | fixed |
 | [A stolen witness could point nodes away from both key holders](bugs/witness-redirects-nodes.md) | fixed |
@@ -254,6 +256,7 @@ All entries, by component:
 | [A nonce claim shortens the election of a CometBFT key](decisions/nonce-claim.md) | current |
 | [What a reference RPC may grant](decisions/reference-rpc-lease.md) | superseded: [the grant is deleted](bugs/reference-rpc-resumes-clone.md) |
 | [The last vote of a stock key](decisions/stock-last-vote.md) | current |
+| [Two processes renew a stock key's lease in a new epoch](decisions/lease-renewal.md) | current |
 | [Which double signatures of CometBFT keys a refusal removes](decisions/statements-for-stock-keys.md) | current |
 | [The lease of a stock key](decisions/stock-lease.md) | partly superseded by [nonce-claim](decisions/nonce-claim.md) |
 | [Serving unmodified CometBFT nodes](decisions/stock-nodes.md) | partly superseded by [stock-lease](decisions/stock-lease.md) |
@@ -271,8 +274,9 @@ All entries, by component:
 | [A partial lock halts a CometBFT chain that has not committed its block](bugs/partial-lock-halts-chain.md) | **open** |
 | [With vote extensions, a failed node's precommit could not be delivered](bugs/precommit-of-failed-node.md) | **partly open** |
 | [After a restart of all replicas, a locked CometBFT node gets a substitute that it cannot receive](bugs/restart-forgets-locked-node.md) | **partly open** |
-| [A silent replica and one restart end a stock key's lease](bugs/silent-replica-ends-stock-lease.md) | **open** |
-| [A split stock slot stays undecided while the third replica is down](bugs/split-stock-slot-without-third-replica.md) | **open** |
+| [A silent replica and one restart end a stock key's lease](bugs/silent-replica-ends-stock-lease.md) | fixed |
+| [A split stock slot stays undecided while the third replica is down](bugs/split-stock-slot-without-third-replica.md) | fixed |
+| [Original logs counted as restored after a start without them](bugs/original-logs-return.md) | fixed |
 | [Three key holders signed both votes of a split slot](bugs/three-holders-reverse-split.md) | **partly open** |
 | [The upgrade retired a returned stock key that had not signed since](bugs/upgrade-retires-idle-key.md) | **partly open** |
 | [Ending a retirement made intact logs incomplete](bugs/interrupted-migration-loses-complete-logs.md) | **partly open** |

@@ -1,4 +1,3 @@
-# Expected failure (race): the correction was refused: 
 """A genesis with an initial_height above 1 is pinned, and corrected before any node starts. CONTROL=1 starts at height 1."""
 from harness.native import *
 

@@ -1,4 +1,3 @@
-# Expected failure (race): the key missed at least \d+ blocks, and the counter rose by -?\d+
 """Both nodes of a key are down until their peer has pruned, and return through a snapshot. CONTROL=1 lets the peer keep all blocks."""
 from harness.minority import *
 

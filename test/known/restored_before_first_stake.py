@@ -1,4 +1,3 @@
-# Expected failure (race): the status has the verdict
 """An operator joins a live chain. All replicas start from backups, as in containers, before the key is staked.
 
 CONTROL=1 starts them from their homes.

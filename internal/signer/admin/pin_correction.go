@@ -26,8 +26,11 @@ type chainRecords struct {
 }
 
 // mayShowBlock also counts a precommit for block 1, which may have completed its commit.
-func mayShowBlock(status *protocol.KeyStatus) bool {
-	return status.ShownHeight > 1 || status.HighWaterMark.Height > 1 || status.Lock.Height > 0
+func mayShowBlock(status *protocol.KeyStatus) bool { return mayShowBlockFrom(1, status) }
+
+// mayShowBlockFrom is for a chain that may start at firstHeight. A replica takes any mark above 1 for a block.
+func mayShowBlockFrom(firstHeight int64, status *protocol.KeyStatus) bool {
+	return status.ShownHeight > firstHeight || status.HighWaterMark.Height > 1 || status.Lock.Height > 0
 }
 
 func (r chainRecords) matchesMajority(key registry.Key, matches func(*protocol.KeyStatus) bool) bool {
@@ -40,15 +43,18 @@ func (r chainRecords) matchesMajority(key registry.Key, matches func(*protocol.K
 	return protocol.IsMajority(matchCount, len(r.contents.Cluster.Members))
 }
 
-// checkNoBlock returns nil only if the records prove that the pinned genesis has had no block with these keys.
-func (r chainRecords) checkNoBlock() error {
-	if height := r.contents.TrustRoots[r.chainID].Height; height > 1 {
-		return fmt.Errorf("the trust root is at height %d, which shows a block unless that is the initial height", height)
+// checkNoBlock returns nil only if the records prove that the pinned genesis has had no block with these keys. A trust
+// root does not say whether it is at its chain's initial height, so initialHeight, that of the new genesis, must reach it.
+func (r chainRecords) checkNoBlock(initialHeight int64) error {
+	height := max(1, r.contents.TrustRoots[r.chainID].Height)
+	if height > max(1, initialHeight) {
+		return fmt.Errorf("the trust root is at height %d, above the file's initial height, and may show a block", height)
 	}
+	showsBlock := func(status *protocol.KeyStatus) bool { return mayShowBlockFrom(height, status) }
 	for id, key := range r.contents.Keys {
 		switch {
 		case key.ChainID != r.chainID || key.Stock:
-		case r.contents.Marks[id].IsAboveFirstHeight() || slices.ContainsFunc(r.statuses[id], mayShowBlock):
+		case r.contents.Marks[id].IsAboveFirstHeight() || slices.ContainsFunc(r.statuses[id], showsBlock):
 			return fmt.Errorf("the record of key %q shows a block, or a precommit for one", key.Name)
 		case r.contents.Marks[id].LastReset != registry.Reset{} && r.contents.Marks[id].HighWaterMark.Height > 0:
 			return fmt.Errorf("release 0.3.0 changed the genesis of key %q, which may have lost a lock", key.Name)
@@ -86,7 +92,7 @@ func (r chainRecords) checkNoLaterRound() error {
 // checkCorrection returns nil if genesisHash may replace the one in the registry.
 func (r chainRecords) checkCorrection(genesisHash chain.Hash, options PinOptions) error {
 	var err error
-	switch blockErr := cmp.Or(r.checkNoBlock(), r.checkNoLaterRound()); {
+	switch blockErr := cmp.Or(r.checkNoBlock(options.InitialHeight), r.checkNoLaterRound()); {
 	case r.statuses == nil:
 		err = errors.New("only running replicas can show that the pinned genesis has had no block: start them, and " +
 			"repeat the command")

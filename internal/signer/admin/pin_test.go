@@ -21,8 +21,17 @@ func TestCorrectionNeedsRecordsThatWouldShowBlock(t *testing.T) {
 		isSecondRestored bool
 		third            protocol.KeyStatus
 		mark             registry.Mark
+		rootHeight       int64
+		initialHeight    int64
 		expectedError    string
 	}{
+		"initial height": {
+			rootHeight: 9, initialHeight: 9, third: protocol.KeyStatus{ShownHeight: 9, ProtectionState: prevote},
+		},
+		"lower initial height": {rootHeight: 9, initialHeight: 8, expectedError: "may show a block"},
+		"commit of the initial height": {
+			rootHeight: 9, initialHeight: 20, third: protocol.KeyStatus{ShownHeight: 10}, expectedError: "shows a block",
+		},
 		"prevote":     {third: protocol.KeyStatus{ProtectionState: prevote}},
 		"later round": {third: protocol.KeyStatus{ProtectionState: laterPrevote}, expectedError: "never leave round 0"},
 		"restored":    {isSecondRestored: true, expectedError: "no majority"},
@@ -43,13 +52,15 @@ func TestCorrectionNeedsRecordsThatWouldShowBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			contents := (&registry.Registry{Cluster: registry.Cluster{Members: make([]registry.Member, 3)}}).NewChange()
 			contents.Keys[key.ID()], contents.Marks[key.ID()] = key, test.mark
-			contents.TrustRoots[testChainID] = registry.TrustRoot{TrustRoot: proof.TrustRoot{GenesisHash: chain.Hash{1}}}
+			root := proof.TrustRoot{GenesisHash: chain.Hash{1}, Height: test.rootHeight}
+			contents.TrustRoots[testChainID] = registry.TrustRoot{TrustRoot: root}
 			records := chainRecords{contents: contents, chainID: testChainID, keys: []registry.Key{key}}
 			records.statuses = map[protocol.KeyID][]*protocol.KeyStatus{
 				key.ID(): {&complete, {HasFinalMark: !test.isSecondRestored}, &test.third},
 			}
 			next := &change{Registry: contents.NewChange()}
-			err := next.planPin(records, proof.TrustRoot{GenesisHash: chain.Hash{2}}, PinOptions{WasNeverLaunched: true})
+			options := PinOptions{WasNeverLaunched: true, InitialHeight: test.initialHeight}
+			err := next.planPin(records, proof.TrustRoot{GenesisHash: chain.Hash{2}}, options)
 			if test.expectedError != "" {
 				require.ErrorContains(t, err, test.expectedError)
 				return

@@ -147,9 +147,11 @@ func (v Veto) SignBytes(key Key) []byte {
 
 // NodeControl holds a node's rare messages.
 type NodeControl struct {
-	Hello     *Hello            `json:"hello,omitempty"`
-	Report    *Report           `json:"report,omitempty"`
-	Missed    *MissedBlocks     `json:"missed,omitempty"`
+	Hello  *Hello        `json:"hello,omitempty"`
+	Report *Report       `json:"report,omitempty"`
+	Missed *MissedBlocks `json:"missed,omitempty"`
+	// Skipped has the heights that the node has skipped with a snapshot. The key may have voted there.
+	Skipped   *MissedBlocks     `json:"skipped,omitempty"`
 	Read      *Read             `json:"read,omitempty"`
 	SignClaim *chain.Claim      `json:"sign_claim,omitempty"`
 	Challenge *ChallengeRequest `json:"challenge,omitempty"`
@@ -185,6 +187,8 @@ type Report struct {
 	MayBeIsolated bool `json:"may_be_isolated,omitempty"`
 	// IsAtHaltHeight means that the node has stopped on purpose, and knows of no later block.
 	IsAtHaltHeight bool `json:"at_halt_height,omitempty"`
+	// IsUnstaked means that the node has caught up with a live chain, in which the key has neither power nor a claim.
+	IsUnstaked bool `json:"unstaked,omitempty"`
 	// GenesisHash and Claims count only in an administrator's Command.
 	GenesisHash chain.Hash       `json:"genesis_hash,omitzero"`
 	Claims      chain.ClaimEntry `json:"claims,omitzero"`

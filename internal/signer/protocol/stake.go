@@ -16,10 +16,11 @@ func (h SignedHeights) AddStatuses(statuses []*KeyStatus) {
 }
 
 // AwaitsStake reports whether the key is known never to have signed, and is no validator at ProvenHeight. Without an
-// intact record, signedHeights must show that its node is current: a staked key whose node is behind looks the same.
+// intact record, its node or signedHeights must show that this height is current: a staked key whose node is behind
+// looks the same.
 func (s *KeyStatus) AwaitsStake(signedHeights SignedHeights) bool {
 	return s.TotalPower > 0 && s.Power == 0 && s.Claims.Latest == nil && s.HighWaterMark.Height == 0 &&
-		(s.State >= StateIntact || s.hasCurrentValidators(signedHeights))
+		(s.State >= StateIntact || s.NodeReportsNoStake || s.hasCurrentValidators(signedHeights))
 }
 
 // IsInactive reports whether the key has signed, but has neither a node nor power at a height that signedHeights shows

@@ -131,6 +131,8 @@ type KeyStatus struct {
 	// Power and TotalPower are those of the key and of all validators at ProvenHeight.
 	Power      int64 `json:"power,omitempty,string"`
 	TotalPower int64 `json:"total_power,omitempty,string"`
+	// NodeReportsNoStake is Report.IsUnstaked of the most advanced node.
+	NodeReportsNoStake bool `json:"node_reports_no_stake,omitempty"`
 	// OperatorID is the one that the key's next claim for this cluster must have.
 	OperatorID chain.Hash `json:"operator_id,omitzero"`
 	// FirstClaim is set on a key holder while the claim in force lists no machine.

@@ -114,6 +114,16 @@ func (k *keyState) addMissed(run protocol.MissedBlocks) {
 	k.missed = protocol.AppendMissedBlocks(k.missed, run)
 }
 
+// addSkipped counts the heights of run that are above the mark. Only a member of a majority knows that no other node has
+// voted there.
+func (r *Replica) addSkipped(key *keyState, run protocol.MissedBlocks) {
+	group := key.GetGroupAt(run.LastHeight)
+	run.FirstHeight = max(run.FirstHeight, key.GetHighWaterMark().Height+1, group.GetFirstHeight())
+	if run.FirstHeight <= run.LastHeight && protocol.IsMajority(r.countLiveMembers(group), r.config.Count) {
+		key.addMissed(run)
+	}
+}
+
 // stockMissReasons is indexed by MissCause. A commit holds a precommit for nil too.
 var stockMissReasons = [protocol.MissCauseCount]string{
 	protocol.MissUnknown:        "the precommit was not requested, or reached the next proposer too late",

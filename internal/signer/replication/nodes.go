@@ -210,6 +210,9 @@ func (r *Replica) handleNodeControl(node *subscription, verified *VerifiedFrame)
 		key.relayedReport = nil
 		r.announceStatus(key)
 	}
+	if control.Skipped != nil {
+		r.addSkipped(key, *control.Skipped)
+	}
 	if control.Missed != nil {
 		key.addMissed(*control.Missed)
 	}

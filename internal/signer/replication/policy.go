@@ -102,6 +102,9 @@ func (r nativePolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 		status.Power = highest.Validators().GetPower(key.PublicKey.Address())
 		status.TotalPower = highest.Validators().TotalPower()
 	}
+	if report, _ := key.getReport(); report != nil {
+		status.NodeReportsNoStake = report.IsUnstaked
+	}
 	for _, node := range key.nodes {
 		if node.isNode {
 			status.NodeCount++

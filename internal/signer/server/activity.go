@@ -120,8 +120,8 @@ func (s *server) recordStateChange(id protocol.KeyID, format string, arguments .
 	s.addJournalEntry(id, journal.Event{Kind: journal.KindState, Detail: fmt.Sprintf(format, arguments...)})
 }
 
-// recordStockMisses adds the missed blocks that the replica has read from a stock chain.
-func (s *server) recordStockMisses(id protocol.KeyID) {
+// recordListedMisses adds the missed blocks that the replica has derived itself, as from a stock chain.
+func (s *server) recordListedMisses(id protocol.KeyID) {
 	if status := (stockBackend{s}).GetKeyStatus(id); status != nil {
 		for _, missed := range status.Missed {
 			s.recordMiss(id, missed)

@@ -108,7 +108,7 @@ func (s *server) runJournalWriter(ctx context.Context) {
 		case <-ticker.C:
 			for id, key := range *s.keys.Load() {
 				if key.Stock {
-					s.recordStockMisses(id)
+					s.recordListedMisses(id)
 				}
 			}
 		}

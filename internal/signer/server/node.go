@@ -64,15 +64,20 @@ func (s *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeFrame)
 	verifiedFrames := make([]replication.VerifiedFrame, len(frames))
 	for index, frame := range frames {
 		verifiedFrames[index] = s.replica.VerifyNodeFrame(arrived, frame)
-		if frame.Control != nil && frame.Control.Missed != nil {
-			s.recordMiss(frame.Key, *frame.Control.Missed)
-		}
 	}
 	s.applyChangeInBatch(func(now time.Duration) {
 		for _, frame := range verifiedFrames {
 			s.replica.HandleVerifiedFrame(now, node.id, frame)
 		}
 	})
+	for _, frame := range frames {
+		if frame.Control != nil && frame.Control.Skipped != nil {
+			s.recordListedMisses(frame.Key)
+		}
+		if frame.Control != nil && frame.Control.Missed != nil {
+			s.recordMiss(frame.Key, *frame.Control.Missed)
+		}
+	}
 }
 
 // recordReply counts the outcome of a request, and the latency of a signature.

@@ -13,7 +13,8 @@ type presenceTracker struct {
 	// absentCount is the number of consecutive commits without it, under the latest claim.
 	absentCount int
 	// missed is kept for the replicas that are not connected, which is the usual cause.
-	missed []protocol.MissedBlocks
+	missed  []protocol.MissedBlocks
+	skipped skippedHeights
 }
 
 // startHeight runs at each new height. previous, the state before, is nil at first.
@@ -37,6 +38,7 @@ func (t *presenceTracker) startHeight(previous *chain.State) {
 		t.addMiss(previous.Height, t.signer.describeMiss(view.RecordedCommit))
 	}
 	t.observePassedView(view)
+	t.reportSkippedHeights()
 	for _, endpoint := range t.Endpoints {
 		for _, run := range t.missed {
 			if endpoint.Status != nil && run.LastHeight > endpoint.ReportedMissHeight {
@@ -50,6 +52,7 @@ func (t *presenceTracker) startHeight(previous *chain.State) {
 
 // observePassedView notes a miss at a height in which this node took no part.
 func (t *presenceTracker) observePassedView(view protocol.View) {
+	t.trackSkippedHeights(view)
 	if view.RecordedCommit == nil || view.PreviousState == nil {
 		return
 	}

@@ -2,10 +2,13 @@ package session_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
 // After a halt height, the next proposer may have stored a commit without the precommit that the key signed last.
@@ -26,4 +29,44 @@ func TestMissAfterRestartDoesNotDenyPrecommit(t *testing.T) {
 	require.Len(t, missed, 1)
 	require.Equal(t, commit.Height, missed[0].FirstHeight)
 	require.Equal(t, "the precommit was signed, but reached the next proposer too late", missed[0].Reason)
+}
+
+func TestHeightsThatSnapshotSkipsCountAboveMark(t *testing.T) {
+	for _, standbyBlockCount := range []int{0, 3} {
+		network, first := startLiveNetwork(t, 3)
+		stoppedSession, stoppedLinks := first.Session, first.links
+		first.links = nil
+		first.restart(first.cluster.Replicas...)
+		network.runUntilReady(first)
+		network.commitBlocks(standbyBlockCount)
+		markHeight := first.getStatus().HighWaterMark.Height
+		first.isDown = true
+		network.commitBlocks(6)
+		first.Session, first.links, first.isDown = stoppedSession, stoppedLinks, false
+		first.SetView(network.Now, protocol.View{State: network.view.State, LastCommit: network.view.LastCommit})
+		first.flush()
+		network.settle()
+		network.commitBlocks(1)
+
+		missed := first.getStatus().Missed
+		require.NotEmpty(t, missed)
+		require.Equal(t, []int64{markHeight + 1, markHeight + 5}, []int64{missed[0].FirstHeight, missed[0].LastHeight})
+	}
+}
+
+func TestNodeReportsKeyWithoutStakeOnlyOnLiveChain(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	cluster := network.NewCluster("joining", 1, false, signertest.NewKey("unstaked", false))
+	joining := network.addNode(cluster, cluster.Replicas...)
+	network.run(time.Second)
+	require.False(t, joining.getStatus().AwaitsStake(nil), "the node may be behind the key's stake")
+
+	joining.isDown = true
+	network.commitBlocks(1)
+	joining.isDown = false
+	network.setView(network.view)
+	require.True(t, joining.getStatus().AwaitsStake(nil))
+	network.run(time.Minute)
+	require.True(t, joining.getStatus().AwaitsStake(nil))
+	require.False(t, first.getStatus().NodeReportsNoStake)
 }

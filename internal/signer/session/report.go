@@ -46,6 +46,7 @@ func scheduleReport(c *base.Context, endpoint *base.Endpoint, report *protocol.R
 		sent.Height < claims.EffectiveHeight && report.Height >= claims.EffectiveHeight
 	if hasClaimChanged || sent.Halted != report.Halted || sent.Progress != report.Progress ||
 		sent.MayBeSlow != report.MayBeSlow || sent.MayBeIsolated != report.MayBeIsolated ||
+		sent.IsUnstaked != report.IsUnstaked ||
 		sent.BlockedByPendingClaim != report.BlockedByPendingClaim || sent.IsAtHaltHeight != report.IsAtHaltHeight {
 		endpoint.NextReport = c.NewBackoff(reportRetryInterval)
 		endpoint.NextPoll = c.Now + reportRetryInterval

@@ -28,8 +28,8 @@ type Endpoint struct {
 	ReportedSequence      uint64
 	NextHello, NextReport Backoff
 	NextPoll              time.Duration
-	// ReportedMissHeight is the last missed block that has been sent.
-	ReportedMissHeight int64
+	// ReportedMissHeight is the last missed block that has been sent, and ReportedSkipHeight the last skipped one.
+	ReportedMissHeight, ReportedSkipHeight int64
 	// ReadID names the outstanding read-back, and is zero if there is none.
 	ReadID   uint64
 	NextRead Backoff
