@@ -44,7 +44,7 @@ func (r chainRecords) matchesMajority(key registry.Key, matches func(*protocol.K
 }
 
 // checkNoBlock returns nil only if the records prove that the pinned genesis has had no block with these keys. A trust
-// root does not say whether it is at its chain's initial height, so initialHeight, that of the new genesis, must reach it.
+// root does not say whether it is at its chain's first height, so the new genesis's initialHeight must reach it.
 func (r chainRecords) checkNoBlock(initialHeight int64) error {
 	height := max(1, r.contents.TrustRoots[r.chainID].Height)
 	if height > max(1, initialHeight) {

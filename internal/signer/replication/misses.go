@@ -114,8 +114,8 @@ func (k *keyState) addMissed(run protocol.MissedBlocks) {
 	k.missed = protocol.AppendMissedBlocks(k.missed, run)
 }
 
-// addSkipped counts the heights of run that are above the mark. Only a member of a majority knows that no other node has
-// voted there.
+// addSkipped counts the heights of run that are above the mark. Only a member of a majority knows that no other node
+// has voted there.
 func (r *Replica) addSkipped(key *keyState, run protocol.MissedBlocks) {
 	group := key.GetGroupAt(run.LastHeight)
 	run.FirstHeight = max(run.FirstHeight, key.GetHighWaterMark().Height+1, group.GetFirstHeight())

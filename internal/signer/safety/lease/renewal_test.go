@@ -126,8 +126,8 @@ func TestDisplacedProcessesRenewNoLease(t *testing.T) {
 	require.Equal(t, bothHeld, n.voteAt(displaced[0], 4, nilBlock))
 }
 
-// TestRenewalSimulation requires that no slot of a halted chain gets two signatures while replicas are cloned, restarted
-// and partitioned, and no operator resumes the key.
+// TestRenewalSimulation requires that no slot of a halted chain gets two signatures while replicas are cloned,
+// restarted and partitioned, and no operator resumes the key.
 func TestRenewalSimulation(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		s := &simulation{network: newNetwork(t, largePower), random: random}
