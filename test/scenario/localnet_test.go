@@ -26,6 +26,8 @@ const (
 	pollInterval = 200 * time.Millisecond
 )
 
+func isThreadLimit(variable string) bool { return strings.HasPrefix(variable, "GOMAXPROCS=") }
+
 // startLocalnet returns the command and its output so far, once a block has been printed.
 func startLocalnet(t *testing.T, binary, directory string) (*exec.Cmd, string) {
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
@@ -34,6 +36,7 @@ func startLocalnet(t *testing.T, binary, directory string) (*exec.Cmd, string) {
 	command := exec.CommandContext(t.Context(), binary, "localnet", "up", "--validators", "4", "--tx-per-s", "20", "--rpc",
 		"127.0.0.1:0", "--dir", directory)
 	command.Stdout, command.Stderr = output, output
+	command.Env = slices.DeleteFunc(os.Environ(), isThreadLimit)
 	require.NoError(t, command.Start())
 	var content []byte
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -102,6 +105,25 @@ func TestChildrenDieWithAKilledSupervisor(t *testing.T) {
 	require.NoError(t, command.Process.Kill())
 	require.Error(t, command.Wait())
 	requireProcessesEnd(t, status)
+}
+
+func TestOnlyOperatorReplicasChooseTheirThreadCount(t *testing.T) {
+	t.Parallel()
+	binary, directory := testnettest.BuildBinary(t), t.TempDir()
+	command, _ := startLocalnet(t, binary, directory)
+	var unlimitedNames []string
+	for _, process := range runForStatus(t, binary, directory, "status").Processes {
+		entry, err := procfs.NewProc(process.PID)
+		require.NoError(t, err)
+		variables, err := entry.Environ()
+		require.NoError(t, err)
+		if !slices.ContainsFunc(variables, isThreadLimit) {
+			unlimitedNames = append(unlimitedNames, process.Name)
+		}
+	}
+	require.ElementsMatch(t, []string{"signer-main-a", "signer-main-b", "signer-main-w"}, unlimitedNames)
+	require.NoError(t, command.Process.Signal(syscall.SIGINT))
+	require.NoError(t, command.Wait())
 }
 
 func TestLocalnetRefusesADirectoryWithOtherFiles(t *testing.T) {
