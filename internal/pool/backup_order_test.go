@@ -66,6 +66,22 @@ func TestSnapshotEndsThePositionOfASharedTransactionAtItsOtherOrigin(t *testing.
 	node.requireReap("own", "shared")
 }
 
+func TestEvictionEndsThePositionOfASharedTransactionAtItsOtherOrigin(t *testing.T) {
+	options := newOptions(&plainApplication{})
+	options.MaxBytes = 8 << 20
+	node := openNode(t, options)
+	node.maxBlockBytes = 1 << 20
+	node.commitBlock()
+	backlog := listOmitted(70, 400_000)
+	node.deliverStream(append(slices.Clone(backlog), "shared")...)
+	node.acceptAll("own")
+	require.ErrorIs(t, node.submitText("shared").Err, ErrDuplicate)
+	node.commitEmptyBlocks(omittedPassCount)
+	require.NotContains(t, toTexts(node.List(100)), backlog[len(backlog)-1])
+	node.commitBlock(backlog[:len(backlog)-1]...)
+	node.requireReap("own", "shared")
+}
+
 // crashSchedule is a network whose nodes crash and lose entries, but keep their disks.
 type crashSchedule struct {
 	t        *testing.T

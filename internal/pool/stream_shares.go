@@ -304,18 +304,43 @@ func (s *streamPool) limitStreams(share float64) *streamShares {
 // pool then discards the later entries of their streams, until those start again.
 func (s *streamPool) evictHeldItems() {
 	maps.DeleteFunc(s.evictionHeights, func(_ uint64, height int64) bool { return height < s.height-lifetimeBlocks })
-	defer s.truncateEvictedStreams()
+	hasEvicted := false
 	for _, pending := range slices.Backward(s.items) {
 		if s.shares == nil || 4*s.totalUsage.getMemoryBytes() <= 3*s.getMaxMemoryBytes() {
-			return
+			break
 		}
 		if pending.isHeld && pending.local == nil {
-			for _, stream := range pending.streams {
-				s.evictionHeights[stream] = s.height
-			}
-			s.removeItem(pending)
+			s.evictItem(pending)
+			hasEvicted = true
 		}
 	}
+	if hasEvicted {
+		s.restoreLocalOrder()
+		s.truncateEvictedStreams()
+	}
+}
+
+func (s *streamPool) evictItem(evicted *item) {
+	for _, stream := range evicted.streams {
+		s.evictionHeights[stream] = s.height
+	}
+	s.removeItem(evicted)
+}
+
+// restoreLocalOrder follows an eviction. A local item may have an earlier position at another origin, behind evicted
+// predecessors. It cannot move without its successors of any origin, so all other origins' items are evicted too.
+func (s *streamPool) restoreLocalOrder() {
+	isPeerItem := func(pending *item) bool { return pending.local == nil }
+	if slices.Equal(slices.DeleteFunc(slices.Clone(s.items), isPeerItem), s.localItems) {
+		return
+	}
+	for _, pending := range s.items {
+		if isPeerItem(pending) && !pending.isRemoved {
+			s.evictItem(pending)
+		}
+	}
+	s.items, s.shares = slices.Clone(s.localItems), nil
+	s.applyShares()
 }
 
 // truncateEvictedStreams keeps a remaining item from using its position behind an evicted one.

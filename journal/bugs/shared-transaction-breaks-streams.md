@@ -13,7 +13,7 @@ In seed 33007, each followed one that its client had sent to two nodes.
 | Shares | A shared transaction that one stream held back used the share of its other stream, although its predecessor there came later in the pool | The pool keeps the order of each stream, and a stream has room only for its first item that is not taken |
 | Resends | They left out predecessors that only the node's own order links, or that are held back and undelivered | The node's own order counts as a stream, and the list ends at any undelivered item |
 | `data/stream-peers` | It lacks the shared predecessors that the node has accepted too, so its items passed those while they were held back | The node's own items precede them in that stream |
-| A snapshot, or an eviction | It discarded the other origin's predecessors, and the node's own shared transaction kept its position behind them | A snapshot restores the order of the node's log, and forgets all streams. An eviction ends the stream |
+| A snapshot, or an eviction | It discarded the other origin's predecessors, and the node's own shared transaction kept its position behind them | A snapshot restores the order of the node's log, and forgets all streams. An eviction ends the stream, and evicts all other origins' items if the node's own are then out of that order |
 
 **Options for the shares:** To end the second stream at the shared transaction's first position would hold back its predecessors too, behind an omitted backlog for good. To move the transaction would let the first origin's successors pass it.
 
@@ -28,9 +28,7 @@ In seed 33007, each followed one that its client had sent to two nodes.
 
 Another model found the fault of the resends without any shared transaction: an origin resent one that no batch had brought, whose only stream was the unknown one, without its predecessor. Its script now passes six attempts.
 
-**Not covered:** After an eviction, which needs a pool that is three quarters full, the node's own shared transaction keeps its early position in blocks that hold nothing back. This is reasoned.
-
-**Cost:** 8 bytes for each stream of a pending transaction, and one pass over those after each block.
+**Cost:** 8 bytes for each stream of a pending transaction, and one pass over those after each block. After such an eviction, the node proposes nothing of a stream until that starts again.
 
 **Tests:** `TestRestoredRecordPassesNoPredecessorAcrossASharedTransaction`, `TestHeldTransactionPassesNoPredecessorAtItsSecondOrigin`, `TestResendOfAnUnbatchedTransactionIncludesItsPredecessor`,
-`TestSnapshotEndsThePositionOfASharedTransactionAtItsOtherOrigin` and `TestRandomCrashesAndSharedTransactionsKeepTheOrderOfEachOrigin`.
+`TestSnapshotEndsThePositionOfASharedTransactionAtItsOtherOrigin`, `TestEvictionEndsThePositionOfASharedTransactionAtItsOtherOrigin` and `TestRandomCrashesAndSharedTransactionsKeepTheOrderOfEachOrigin`.
