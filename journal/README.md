@@ -178,6 +178,7 @@ All entries, by component:
 | Bug | Status |
 |---|---|
 | [Restored replicas report `NOT SIGNING` until their first key is staked](bugs/restored-cluster-before-first-stake.md) | fixed |
+| [The status said `ready` while a recovery waited for `confirm-moved`](bugs/status-forgets-recovery-order.md) | fixed |
 | [Blocks that a node skipped with a snapshot were not counted as missed](bugs/missed-blocks-before-snapshot.md) | **partly open** |
 | [A genesis with an initial height could not be corrected](bugs/correction-with-initial-height.md) | **partly open** |
 | [A revoked administrator stopped all keys through a replica that had missed the revocation](bugs/revoked-administrator-at-returning-replica.md) | **partly open** |
@@ -277,6 +278,7 @@ All entries, by component:
 | [A silent replica and one restart end a stock key's lease](bugs/silent-replica-ends-stock-lease.md) | fixed |
 | [A split stock slot stays undecided while the third replica is down](bugs/split-stock-slot-without-third-replica.md) | fixed |
 | [Original logs counted as restored after a start without them](bugs/original-logs-return.md) | fixed |
+| [An export for tmkms closed a precommit that was never signed](bugs/tmkms-export-closes-vote.md) | fixed |
 | [Three key holders signed both votes of a split slot](bugs/three-holders-reverse-split.md) | **partly open** |
 | [The upgrade retired a returned stock key that had not signed since](bugs/upgrade-retires-idle-key.md) | **partly open** |
 | [Ending a retirement made intact logs incomplete](bugs/interrupted-migration-loses-complete-logs.md) | **partly open** |

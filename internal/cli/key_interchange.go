@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -100,6 +101,17 @@ func expandPaths(patterns []string, name string) (paths []string) {
 	return paths
 }
 
+// checkNextVoteIsOpen fails if a state file in format would close a vote that the key's chain may be waiting for.
+func checkNextVoteIsOpen(format interchange.Format, exported admin.KeyImport) error {
+	slot, isClosed := interchange.FindClosedVote(format, *exported.Record)
+	if !isClosed || !exported.MayChainWait {
+		return nil
+	}
+	return fmt.Errorf("a %s state file would close the unsigned vote %v of key %q, and a chain that needs it would stay "+
+		"halted: export with --format cometbft, or repeat the command once the key has precommitted. If the chain does "+
+		"not need the vote, `haltsafe signer detach --key %[3]s` ends this check", format, slot, exported.Name)
+}
+
 func newKeyExportCommand() *cobra.Command {
 	var formatName, keyPath, statePath string
 	var abandonedHeight int64
@@ -128,10 +140,14 @@ func newKeyExportCommand() *cobra.Command {
 		}
 		source := describeChain(cluster, key.ChainID)
 		exported, err := cluster.ExportKey(command.Context(), names[0], abandonedHeight, func(current admin.KeyImport) error {
-			return interchange.CheckDestinations(format, statePath, keyPath, source, *current.Record, current.PrivateKey)
+			return cmp.Or(checkNextVoteIsOpen(format, current),
+				interchange.CheckDestinations(format, statePath, keyPath, source, *current.Record, current.PrivateKey))
 		})
 		if err != nil {
 			return err
+		}
+		if err := checkNextVoteIsOpen(format, exported); err != nil {
+			return fmt.Errorf("the key has voted during the export, and is retired: %w", err)
 		}
 		// The state comes first, so that the key never lies beside an older one.
 		err = interchange.WriteRecords(format, statePath, source, *exported.Record)

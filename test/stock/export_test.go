@@ -42,6 +42,7 @@ var exportTests = map[string]func(*mockNetwork){
 	"UpgradeKeepsIdleKeyThatHasReturned":   upgradeWithReturnedKey,
 	"UpgradeRetiresLogFromBeforeExport":    upgradeWithLogFromBeforeExport,
 	"ExportWaitsForLockedPrevote":          exportAfterSubstitutedPrevote,
+	"ExportForTmkmsClosesNoNeededVote":     exportForTmkmsAfterPrevote,
 	"ClearedStopStillRefusesExport":        exportAfterClearedStop,
 	"MigrationCarriesTrustedValidators":    migrateBesideOtherNetwork,
 }
@@ -61,6 +62,18 @@ func (n *mockNetwork) requireRetired(directory string) {
 func (n *mockNetwork) migrateKey() {
 	n.Run(migrateScript)
 	n.node.waitForSigner()
+}
+
+// exportForTmkmsAfterPrevote has no RPC that could show that the chain does without the key.
+func exportForTmkmsAfterPrevote(n *mockNetwork) {
+	n.generateKey("validator")
+	n.node = n.attachProbe("cluster", "a", "")
+	script := strings.Replace(exportScript, "cometbft", "tmkms", 1) + "cluster/admin"
+	n.node.waitForSignature(cmtproto.PrevoteType, 0, chain.BlockID{})
+	n.requireFailure(script, "would close the unsigned vote")
+	require.NoFileExists(n.t, n.Join("state.json"))
+	n.node.waitForSignature(cmtproto.PrecommitType, 0, chain.BlockID{})
+	n.Run(script)
 }
 
 func exportAfterImportWithoutHistory(n *mockNetwork) {

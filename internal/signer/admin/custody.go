@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -25,12 +27,16 @@ type custody struct {
 func readCustody(clusterID chain.Hash, statuses []*protocol.KeyStatus) (result custody) {
 	var latestSequence, handoverSequence, signedSequence uint64
 	for _, status := range statuses {
-		isForeign := func(claim *chain.Claim) bool { return claim != nil && claim.ClusterID != clusterID && !status.TakeOver }
+		// A replica loses the order of a recovery when it restarts.
+		hasOrder := slices.ContainsFunc(statuses, func(other *protocol.KeyStatus) bool {
+			return other.TakeOver && other.Claims.Latest.GetSequence() >= status.Claims.Latest.GetSequence()
+		})
+		isForeign := func(claim *chain.Claim) bool { return claim != nil && claim.ClusterID != clusterID && !hasOrder }
 		if status.Fence != nil {
 			if status.Height < status.Claims.EffectiveHeight && status.GetGroup(status.Claims.Latest.GetSequence()).Member {
 				result.waitingMemberCount++
 			}
-			result.isRetired = result.isRetired || status.Retired && !status.TakeOver
+			result.isRetired = result.isRetired || status.Retired && !hasOrder
 			result.isInForceElsewhere = result.isInForceElsewhere || isForeign(status.Claims.GetInForce(status.Height))
 		}
 		if latest := status.Claims.Latest; latest.GetSequence() > latestSequence {

@@ -115,3 +115,19 @@ func TestTargetReportsNoOutageWhileOnlyWitnessIsAtFirstHeight(t *testing.T) {
 		require.Equal(t, test.expected, diagnoseKey(report)[0].Severity, "%+v", test)
 	}
 }
+
+func TestRecoveryOrderOfAnyReplicaKeepsKeyInService(t *testing.T) {
+	for _, test := range []struct {
+		firstSequence uint64
+		isMoved       bool
+	}{{1, false}, {2, true}} {
+		report := reportKey(func(status *protocol.KeyStatus) {
+			setForeignClaim(status)
+			status.Claims.Latest.Sequence, status.TakeOver = 1, status.Replica.Index > 0
+			if status.Replica.Index == 0 {
+				status.Claims.Latest.Sequence = test.firstSequence
+			}
+		})
+		require.Equal(t, test.isMoved, report.Moved, "%+v", test)
+	}
+}

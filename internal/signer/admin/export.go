@@ -55,7 +55,11 @@ func (a *Admin) ExportKey(
 	} else if err := checkLockedPrevoteDelivery(key, record, all); err != nil {
 		return KeyImport{}, err
 	}
-	current[0].Record = &record
+	mayChainWait := func(record *interchange.Record) bool {
+		return key.Export == nil && hasAttachment(all, key) &&
+			mayNeedVote(all.groupByKey()[key.ID()], record.HighWaterMark.Height)
+	}
+	current[0].Record, current[0].MayChainWait = &record, mayChainWait(&record)
 	if err := checkDestination(current[0]); err != nil {
 		return KeyImport{}, err
 	}
@@ -64,6 +68,7 @@ func (a *Admin) ExportKey(
 		return KeyImport{}, err
 	}
 	exported := exports[0]
+	exported.MayChainWait = mayChainWait(exported.Record)
 	// A key file repeats its last vote only from the signature, and a halted chain may need that vote.
 	if last := exported.Record.LastIssued; last != nil {
 		exported.Record.Signature = new(exported.PrivateKey.Sign(last.SignBytes(key.ChainID)))
@@ -98,6 +103,14 @@ func checkLockedPrevoteDelivery(key registry.Key, record interchange.Record, all
 		}
 	}
 	return err
+}
+
+func hasAttachment(all replies, key registry.Key) bool {
+	return slices.ContainsFunc(all, func(reply reply) bool {
+		return reply.status != nil && slices.ContainsFunc(reply.status.Attachments, func(node privval.AttachmentStatus) bool {
+			return node.Key.ID() == key.ID()
+		})
+	})
 }
 
 func mayNeedVote(statuses []*protocol.KeyStatus, height int64) bool {

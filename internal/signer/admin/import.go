@@ -21,6 +21,8 @@ type KeyImport struct {
 	Record *interchange.Record
 	// WasNeverReset states lease.NeverResetCondition, which a key without a Record needs if it is new to the cluster.
 	WasNeverReset bool
+	// MayChainWait is set by an export: an attached node's chain may need the key's next vote at the height of Record.
+	MayChainWait bool
 	// source is the registry that the key was read from, or nil if the operator has supplied it.
 	source *registry.Registry
 	// export and transfer are the source's last record and lease of a stock key that migrates.

@@ -14,6 +14,9 @@ import (
 // unusedKeyDelay is how long the node of an unused key may take to connect, once all other keys have moved.
 const unusedKeyDelay = 5 * time.Second
 
+// registryReloadInterval is the time after which a waiting command finds a replica that another command has replaced.
+const registryReloadInterval = 5 * time.Second
+
 func (o MigrateOptions) omitsUnusedKeys() bool { return len(o.Keys) == 0 && o.ReportUnused != nil }
 
 // pollUsedKeys repeats pollKeys, which advances *keys, until none is waiting. Unless the operator has named the keys,
@@ -23,7 +26,15 @@ func pollUsedKeys(
 	pollKeys func(context.Context) (map[string]string, error), clusters ...*Admin,
 ) error {
 	var unusedSince time.Time
+	reloadTime := time.Now()
 	return pollUntilDone(ctx, options, func() (map[string]string, error) {
+		if time.Since(reloadTime) >= registryReloadInterval {
+			for _, cluster := range clusters {
+				// With an unreadable registry, the command continues with the replicas that it knows.
+				_ = cluster.home.ReloadRegistry()
+			}
+			reloadTime = time.Now()
+		}
 		waiting, err := pollKeys(ctx)
 		if err != nil || !options.omitsUnusedKeys() {
 			return waiting, err

@@ -84,6 +84,12 @@ func newTmkmsState(record Record) any {
 	}{Height: position.Height, Round: position.Round, Step: position.Step - 1}
 }
 
+// FindClosedVote returns the slot of a vote above the mark of record that a state file in format would close.
+func FindClosedVote(format Format, record Record) (chain.Position, bool) {
+	slot := getNextPosition(getClosedPosition(record.ProtectionState))
+	return slot, format == FormatTmkms && slot.Height > 0 && slot.Step != chain.StepProposal
+}
+
 // decodeHorcruxState reads either state file of a cosigner, or that of
 // single-signer mode. Cosigners can hold shares of several messages for one
 // slot, so nothing is repeatable.
