@@ -512,6 +512,7 @@ All entries, by component:
 | [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |
 | [An earlier release ran on a migrated home, without its pending transactions](bugs/downgrade-overlooks-pending.md) | fixed |
 | [A healthy chain refused transactions](bugs/healthy-chain-refuses.md) | fixed |
+| [Sequences that alternated between origins committed three in 16 blocks](bugs/alternating-sequences-stall.md) | fixed |
 | [A node refused submissions for lack of a lane just after a snapshot](bugs/no-lane-after-snapshot.md) | fixed |
 | [One origin's omitted transactions stopped every other origin](bugs/omitted-backlog-stops-others.md) | fixed |
 | [Pending transactions never committed after an upgrade](bugs/pending-transactions-at-upgrade.md) | fixed |

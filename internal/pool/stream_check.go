@@ -50,6 +50,7 @@ type checkState struct {
 	validCount int
 	refused    []*refusal
 	retries    []*item
+	merge      streamMerge
 	// These count the repeated refusals of other origins' items since Commit.
 	failedRecheckCount, failedRetryCount int
 }
@@ -65,7 +66,7 @@ func (s *streamPool) resetChecks(blockInterval time.Duration) {
 	s.checkedCount, s.checkTimeout = 0, max(minCheckTimeout, blockInterval/4)
 	s.heldCheckedCount, s.checkBudget = 0, blockInterval*3/4
 	s.checkOrder, s.refused, s.retries = nil, nil, nil
-	s.failedRecheckCount, s.failedRetryCount = 0, 0
+	s.failedRecheckCount, s.failedRetryCount, s.merge = 0, 0, streamMerge{}
 	s.validCount++
 }
 
@@ -115,9 +116,12 @@ func (s *streamPool) lockAfterChecks(ctx context.Context, isForSubmission bool) 
 func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (hasChecked bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next, isRetry := s.findUncheckedItem(), false
+	next, isRetry, isMerged := s.findUncheckedItem(), false, false
 	if next == nil && s.hasRefusalBudget(s.failedRetryCount) {
-		next = s.takeRetry()
+		next = s.merge.takeNextItem(s.items)
+		if isMerged = next != nil; !isMerged {
+			next = s.takeRetry()
+		}
 		isRetry = next != nil
 	}
 	if next == nil && isForSubmission {
@@ -147,6 +151,11 @@ func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (h
 	// A snapshot restore does not wait for checkMutex, and CheckTx may have waited for that restore.
 	if result.Err != nil || s.height != height || next.isRemoved {
 		return true, result.Err
+	}
+	s.merge.hasProgress = s.merge.hasProgress || next.refusalCount > 0 && result.Response.IsOK()
+	if isMerged && result.Response.IsErr() { // Each round would otherwise use up one of the item's prompt retries.
+		s.failedRetryCount++
+		return true, nil
 	}
 	if isRetry && result.Response.IsOK() {
 		next = s.moveToEnd(next)

@@ -346,3 +346,33 @@ func TestRefusedBacklogLeavesCheckTimeToOtherOrigins(t *testing.T) {
 		require.LessOrEqual(t, len(lateHeights), omittedPassCount, "lateHeights=%v", lateHeights)
 	})
 }
+
+// After a restart, each origin's stream arrives as a whole. The first sequence can arrive after many refusals.
+func TestSequencesThatAlternateBetweenOriginsCommitTogether(t *testing.T) {
+	const originCount, sequenceCount = 3, 600
+	for _, delayBlocks := range []int{0, promptRetryCount + 1} {
+		application, checkCount := newAccountApplication(), 0
+		application.onCheck = func() { checkCount++ }
+		synctest.Test(t, func(t *testing.T) {
+			node := openNode(t, newOptions(application))
+			for origin := range originCount {
+				var texts []string
+				for sequence := 1 + origin; sequence < sequenceCount; sequence += originCount {
+					texts = append(texts, fmt.Sprint("a ", sequence))
+				}
+				node.deliverStream(texts...)
+			}
+			for range delayBlocks {
+				require.Empty(t, node.proposeBlock(1<<20, node))
+			}
+			node.deliverTexts(1, "a 0")
+			checkCount = 0
+			for range retryIntervalBlocks {
+				time.Sleep(time.Second)
+				node.proposeBlock(1<<20, node)
+			}
+			require.Equal(t, sequenceCount, application.committed["a"], "delayBlocks=%d", delayBlocks)
+			require.Less(t, checkCount, 5*sequenceCount, "delayBlocks=%d", delayBlocks)
+		})
+	}
+}

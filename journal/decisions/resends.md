@@ -62,4 +62,4 @@ The second scenario sent 0.29 kB for each transfer in both builds.
 ## Open problems
 
 - A holder resends only what its pool has released. Entries that wait for a missing predecessor are no copy.
-- Sequences that alternate between origins, and that have been refused 8 times, become valid only a few at a time.
+- Sequences that alternate between origins, and that have been refused 8 times, become valid only a few at a time. [That is fixed](../bugs/alternating-sequences-stall.md).
