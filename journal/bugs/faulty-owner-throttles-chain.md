@@ -14,18 +14,20 @@
 
 **A wrong guess:** Seven of 24 equal owners that alone send often enough to be sampled did not throttle the chain, before or after. The likely reason is that their lag raises the number of active lanes, which adds honest samples.
 
+In virtual time, one run each, `overload-collapse.json` committed 3,201 transfers a second before the changes to the lanes' limits and reports, and 3,198 after. `thin-burst.json` had 2,066 and 2,220 in its last two windows before, and 1,945 and 2,292 after, at the same pace.
+
 **Cost:** Behind many refused transactions, one that becomes valid may wait for its origin's resend. A follower's submission is refused at a relay with 512 KiB in flight.
 
 ## Still open
 
-These are reasoned, and have no test.
+`TestFalseLoadOfAMinorityLowersTheRateLimit` in test/known shows the fourth. The others are reasoned, and have no test.
 
 | Fault | Effect | Why it stays |
 |---|---|---|
 | With an external application, a peer keeps sending new junk in new streams | Each transaction costs every origin and proposer one `CheckTx`, so the lanes' rate can exceed the application's | An owner cannot judge it, since its verdict could differ from the proposers'. Streams are free to create, so shares by stream do not help |
 | Validators with little power open lanes and seal nothing | Each lane has an equal share of the rate, so 4 honest among 16 carry a quarter | Unequal shares would change every origin's estimate of a queue |
 | An operator uses its keys in turn | Each has a burst of three blocks | The pool stays bounded, but is full |
-| A validator connects to the owners, and reports a saturated core | With a third of the power among an owner's peers, it lowers that owner's rate to 256 KiB/s | The peers are no sample by power. The load must still lower the rate before blocks slow down |
+| A validator connects to the owners, and reports a saturated core | With a third of the power among an owner's peers, it lowers that owner's rate to 256 KiB/s | The peers are no sample by power, and a cap on one peer's weight only makes it use two nodes. The owners could report their load in their batches, but an overloaded large operator would then no longer lower its peers' rate, which was not measured |
 | A large minority wins over a third of the 24 lanes | It lowers the rate in the same way, for that draw | A sample of 24 has that error |
 
 **Tests:** `TestFaultyOwnerSealsOnlyItsBurstBeyondItsShare`, `TestFalseReportsOfAMinorityRefuseNothing`, `TestLanesBeyondTheDrawCountOnlyTheirOwnKeysAndEachOnce`,

@@ -94,6 +94,9 @@ If the origin fails within its period of submissions, its holder proposes the tr
 
 - The p99 of an overload is still the time in which the clients' backlog drains. Links of 25 Mbit/s with 0.1% loss carry about half their rate in transactions.
 - When a distant validator leaves the lanes and returns, the committed rate can fall to 60% for 20 s.
+- The last 30 s of `steady_load_on_lossy_paths.py` had 75, 84, 91, 100 and 105% of its first rate, in five later runs in virtual time. A trace of the worst showed the cause. The farthest validator cannot receive 2 MB a second, and leaves the lanes.
+  The other four are then all needed. Two nodes at once then reported five times the target lag, at loads under 20%, so the limit fell to 0.8 MB/s. The likely cause is that each of four lanes needs most of what one lossy connection carries.
+  A higher limit would cost the quorum its pace, so a fix must spread a lane over more connections. None was tried.
 - On 260 one-core machines at 10,000 transfers a second, the median acceptance fell from 314 to 175 ms, and its p99 rose from 1.0 to 1.8 s (one run each). For 25 s the busiest sender
   was at a node that accepted only about 190 kB a second. Whether that node's core, its holder or its lanes were the limit is not known. A slow holder is replaced only after a timeout.
 - A first burst on thin links overshoots for about 2 s, since the limit starts at 2.5 MiB/s.
