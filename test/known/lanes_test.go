@@ -31,15 +31,16 @@ func (*laneNode) DeliverEntries(batch.Reference, []lane.Entry) {}
 
 func (*laneNode) AcceptTransactions(stream.Sequence) {}
 
-// The real binary cannot be made to lie, so the lanes run in memory. One validator with a fifth of the power connects to
-// 24 others, and reports its load. Clients offer 400 kB/s, and a block commits each second.
+// The real binary cannot be made to lie, so the lanes run in memory. One validator with a fifth of the power connects
+// to 24 others, and reports its load. Clients offer 400 kB/s, and a block commits each second.
 func measureRateLimit(reportedLoad float64) float64 {
 	network, commit := meshtest.NewNetwork(1), lane.Commit{CapacityBytes: 4 << 20, BlockInterval: time.Second}
 	var nodes []*laneNode
 	addNode := func(power int64) *laneNode {
 		added := &laneNode{}
 		added.Node = network.AddNode(meshtest.NodeOptions{Power: power}, func(node *mesh.Mesh) {
-			added.lanes = lane.New(node, added, func(listener batch.Listener) batch.Transport { return tree.New(node, listener) })
+			newTransport := func(listener batch.Listener) batch.Transport { return tree.New(node, listener) }
+			added.lanes = lane.New(node, added, newTransport)
 		})
 		nodes = append(nodes, added)
 		return added
