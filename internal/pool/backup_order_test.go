@@ -66,6 +66,25 @@ func TestSnapshotEndsThePositionOfASharedTransactionAtItsOtherOrigin(t *testing.
 	node.requireReap("own", "shared")
 }
 
+// The node is both the holder and an origin of the transaction.
+func TestRefusedBackupOfALocalTransactionIsResentAfterASnapshot(t *testing.T) {
+	node, application := openPlainNode(t)
+	node.acceptAll("shared")
+	node = node.restartAfterPowerLoss() // A refusal no longer drops the transaction.
+	node.storeRequest(newRequest(1, 0, "shared"))
+	application.refusedPrefix.Store("shared")
+	node.waitForResend(maxHolderTimeout)
+	node.commitEmptyBlocks(restoreBlocks)
+	node.runWork()
+	height := node.state.Load().Height + 1
+	node.getBlocks().AddBlock(int(height))
+	node.SkipTo(newState(height))
+	overdue, _ := node.policy.listOverdue(t.Context())
+	require.Empty(t, overdue)
+	application.refusedPrefix.Store("none")
+	require.Contains(t, listEntryTexts(node.waitForResend(maxHolderTimeout)), "shared")
+}
+
 func TestEvictionEndsThePositionOfASharedTransactionAtItsOtherOrigin(t *testing.T) {
 	options := newOptions(&plainApplication{})
 	options.MaxBytes = 8 << 20

@@ -247,7 +247,7 @@ func (s *streamPool) skipBlocks(state *chain.State) {
 	defer s.mutex.Unlock()
 	clear(s.streamItems) // A local item would seem to have no predecessor in another origin's stream.
 	for _, pending := range s.items {
-		if pending.isDelivered, pending.streams = false, nil; pending.isSubmitted() {
+		if pending.isDelivered, pending.hasBackup, pending.streams = false, false, nil; pending.isSubmitted() {
 			s.suspendItem(pending)
 		} else if pending.local == nil && !pending.isRemoved {
 			s.removeItem(pending)
