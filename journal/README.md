@@ -278,6 +278,7 @@ All entries, by component:
 | [A silent replica and one restart end a stock key's lease](bugs/silent-replica-ends-stock-lease.md) | fixed |
 | [A split stock slot stays undecided while the third replica is down](bugs/split-stock-slot-without-third-replica.md) | fixed |
 | [Original logs counted as restored after a start without them](bugs/original-logs-return.md) | fixed |
+| [10,000 new CometBFT keys never agreed on tags](bugs/many-stock-keys-stay-fenced.md) | fixed |
 | [An export for tmkms closed a precommit that was never signed](bugs/tmkms-export-closes-vote.md) | fixed |
 | [Three key holders signed both votes of a split slot](bugs/three-holders-reverse-split.md) | **partly open** |
 | [The upgrade retired a returned stock key that had not signed since](bugs/upgrade-retires-idle-key.md) | **partly open** |

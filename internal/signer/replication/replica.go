@@ -75,6 +75,8 @@ type Replica struct {
 	hasWritten        bool
 	isLogInUse        bool
 	nextHeartbeat     time.Duration
+	// stockKeyCount and unconfirmedEpochCount are counted at each heartbeat. The second rises with each new epoch.
+	stockKeyCount, unconfirmedEpochCount int
 	// nextJoinIndex is the index in activeKeys at which repeatJoins continues.
 	nextJoinIndex int
 	// nextTakeover is the earliest time at which a passive stock node's request may be due, or zero.

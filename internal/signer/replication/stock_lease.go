@@ -15,6 +15,13 @@ import (
 // predecessor's late message can replace it until the next repetition.
 const leaseRepeatInterval = 5 * time.Second
 
+// The messages of thousands of new epochs would outlast the timeouts of all, which would then begin again. So a replica
+// founds none while maxUnconfirmedEpochCount lack a majority, and waits longer for a peer that may have more to found.
+const (
+	maxUnconfirmedEpochCount = 256
+	foundingBatchTimeout     = time.Second
+)
+
 // The events of a stock key.
 const (
 	EventLeased  EventKind = "leased"
@@ -82,6 +89,8 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	for index, incarnation := range group.GetIncarnations() {
 		state.Processes[index], state.IsConfirmed[index] = incarnation.Random, group.IsConfirmed(index)
 	}
+	state.IsFoundingDeferred = len(r.peers) > 0 && r.unconfirmedEpochCount >= maxUnconfirmedEpochCount
+	state.ExtraTimeout = time.Duration(r.stockKeyCount/maxUnconfirmedEpochCount) * foundingBatchTimeout
 	state.HasUndecidedSlot = r.hasUndecidedSlot(key)
 	for _, peer := range r.peers {
 		state.IsPeerAlive[peer.index] = peer.isAlive(key.holder.GetPeerProcess(peer.index), r.now)
@@ -123,6 +132,15 @@ func (r *Replica) advanceLease(key *keyState) {
 }
 
 func (r *Replica) advanceLeases() {
+	r.stockKeyCount, r.unconfirmedEpochCount = 0, 0
+	for _, key := range r.activeKeys {
+		if key.Stock {
+			r.stockKeyCount++
+		}
+		if key.sentLease.EpochConfig.Epoch != 0 && !key.sentLease.HasMajority {
+			r.unconfirmedEpochCount++
+		}
+	}
 	for _, key := range r.activeKeys {
 		r.advanceLease(key)
 	}
@@ -140,6 +158,7 @@ func (r *Replica) repeatLease(peer *peer, key *keyState) {
 
 func (r *Replica) followEpochConfig(key *keyState, epochConfig lease.EpochConfig) {
 	if epochConfig.Epoch != 0 {
+		r.unconfirmedEpochCount++
 		r.mustApply(key, safety.EpochEntered{EpochConfig: epochConfig})
 		return
 	}

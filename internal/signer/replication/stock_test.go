@@ -1,6 +1,8 @@
 package replication_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/safety/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
@@ -174,4 +177,32 @@ func TestRestoredReplicaOutbidsItsPredecessorAtOnce(t *testing.T) {
 	restored := cluster.Restart(indexA, backup, "")
 	world.Settle()
 	require.True(t, isMember(restored))
+}
+
+func TestManyStockKeysAgreeOnTagsOverSlowLinks(t *testing.T) {
+	const keyCount, leaseMessagesPerStep = 1024, 250
+	keys := make([]signertest.Key, keyCount)
+	for index := range keys {
+		keys[index] = signertest.NewKey(fmt.Sprint("stock-", index), true)
+	}
+	world := signertest.NewWorld(t)
+	cluster := world.NewCluster("main", 3, true, keys...)
+	world.IsHeld = func(_, _ *signertest.Process) bool { return true }
+	isFenced := func(status *protocol.KeyStatus) bool { return !status.Lease.IsEpochDurable }
+	isOtherEvent := func(event replication.Event) bool { return event.Kind != replication.EventFenced }
+	// The replicas share a budget for lease messages, as they would a processor.
+	for budget := 0; slices.ContainsFunc(cluster.Replicas[indexA].GetStatus(world.Now).Keys, isFenced); {
+		require.Less(t, world.Now, time.Minute)
+		for range 20 {
+			world.Advance(50 * time.Millisecond)
+			for budget = min(budget, 0) + leaseMessagesPerStep; budget > 0 && len(world.InFlight) > 0; {
+				if control := world.InFlight[0].Frame.Control; control != nil {
+					budget -= len(control.Leases)
+				}
+				world.Deliver(0)
+			}
+		}
+	}
+	leaveEvents := slices.DeleteFunc(cluster.Replicas[indexA].Events, isOtherEvent)
+	require.Less(t, len(leaveEvents), keyCount, "epochs that were given up")
 }

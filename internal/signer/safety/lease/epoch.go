@@ -90,7 +90,7 @@ func (h *Holder) trackMinority(now time.Duration) bool {
 		h.immediateLeaveEnd = max(h.immediateLeaveEnd, now) + foundingTimeout
 		return true
 	}
-	return h.trackWait(now, outsiderCount+pendingCount > 0, timeout)
+	return h.trackWait(now, outsiderCount+pendingCount > 0, timeout+h.replica.ExtraTimeout)
 }
 
 // mustRenewForSlot reports whether the chain is halted at a slot that only the Boundary of a next epoch can decide.
@@ -127,7 +127,8 @@ func (h *Holder) chooseEpochConfig(now time.Duration) EpochConfig {
 		}
 	}
 	// Beside an epoch that signs, the other candidate is a clone, and a peer proof is the way in.
-	if !h.trackWait(now, h.isMajority(memberCount) && !hasSigningPeer, time.Duration(rank)*foundingTimeout) {
+	timeout := time.Duration(rank) * (foundingTimeout + h.replica.ExtraTimeout)
+	if !h.trackWait(now, h.isMajority(memberCount) && !hasSigningPeer, timeout) || h.replica.IsFoundingDeferred {
 		return EpochConfig{}
 	}
 	epochConfig.Epoch = deriveEpoch(h.seed, h.generation)

@@ -61,6 +61,10 @@ type Replica struct {
 	IsConfirmed [maxReplicas]bool
 	// HasUndecidedSlot means that one member is down, and the other has refused the vote at this replica's mark.
 	HasUndecidedSlot bool
+	// IsFoundingDeferred means that too many other keys are founding an epoch. ExtraTimeout lengthens each wait for a
+	// peer, which may have such a backlog.
+	IsFoundingDeferred bool
+	ExtraTimeout       time.Duration
 	// IsPeerAlive says, by index, whether the sender of the last Message still runs.
 	IsPeerAlive [maxReplicas]bool
 	// HasRPC means that an attachment of the key, on any replica, has an RPC address.
