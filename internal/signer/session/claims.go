@@ -95,7 +95,9 @@ func (d *claimDriver) advanceDraft(cluster base.Cluster, latest *chain.Claim) {
 		d.nextSubmit = 0
 	}
 	if attempt.draft.IsFullySigned(latest) {
-		d.submitClaim(attempt.draft)
+		if !d.awaitsLaunch(cluster, latest) {
+			d.submitClaim(attempt.draft)
+		}
 	} else if d.TryPoll(&attempt.nextSign, claimRepeatInterval) {
 		signed := new(*draft)
 		signed.Signatures = attempt.memberSignatures
@@ -105,6 +107,13 @@ func (d *claimDriver) advanceDraft(cluster base.Cluster, latest *chain.Claim) {
 			})
 		}
 	}
+}
+
+// awaitsLaunch reports whether cluster has its first claim signed ahead, which must wait for its halt proof: another
+// copy of the key may get that. Signing can take longer than block 1, and a claim in block 2 costs the key block 3.
+func (d *claimDriver) awaitsLaunch(cluster base.Cluster, latest *chain.Claim) bool {
+	mayClaim := func(status *protocol.KeyStatus) bool { return status.GetGroup(0).Member || status.TakeOver }
+	return latest == nil && d.View.State.IsGenesis() && cluster.CountMatching(mayClaim) == 0
 }
 
 func (d *claimDriver) chooseOperatorID(status *protocol.KeyStatus, latest *chain.Claim) chain.Hash {
@@ -170,7 +179,8 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 	switch absentCount := d.presence.absentCount; {
 	case owner == nil:
 	case !owner.HasMajority(isMember):
-		if absentCount > 0 && !latest.IsBound() || d.hasRestartedBeforeArrival(owner) {
+		if absentCount > 0 && !latest.IsBound() || d.hasRestartedBeforeArrival(owner) ||
+			latest == nil && d.View.State.IsGenesis() && owner.HasMajority(base.IsListedIn(sequence)) {
 			return owner, 0
 		}
 		if absentCount >= displacementBlockCount || absentCount > 0 && owner.HasMajority(base.IsListedIn(sequence)) {

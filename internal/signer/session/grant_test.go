@@ -224,3 +224,17 @@ func TestRequestsThatCrossTheirBundleStartNoFurtherCollection(t *testing.T) {
 	require.True(t, first.hasGrant(1))
 	require.LessOrEqual(t, len(salts), 2)
 }
+
+func TestFirstClaimIsSignedAheadAndSubmittedWithHaltProof(t *testing.T) {
+	network := newNetworkWithRules(t, chain.NewestRules, 4, 3)
+	first := network.nodes[0]
+	network.passQuietPeriod()
+	require.Empty(t, network.claims, "another copy of the key may get the proof")
+
+	// From now on no replica is asked to sign a claim.
+	first.isFrameDropped = func(frame *protocol.NodeFrame) bool {
+		return frame.Control != nil && frame.Control.SignClaim != nil
+	}
+	network.runUntilReady(first)
+	require.Contains(t, network.claims, first.key.PublicKey)
+}

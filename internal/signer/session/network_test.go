@@ -57,6 +57,8 @@ type node struct {
 	deadline time.Duration
 	results  []protocol.SignResult
 	record   *protocol.Record
+	// isFrameDropped, if set, filters the frames for replicas.
+	isFrameDropped func(*protocol.NodeFrame) bool
 }
 
 type link struct {
@@ -177,6 +179,9 @@ func (n *node) flush() {
 		n.record = output.Record
 	}
 	for _, frame := range output.Frames {
+		if n.isFrameDropped != nil && n.isFrameDropped(frame.Frame) {
+			continue
+		}
 		link := n.links[frame.Endpoint]
 		network.queue = append(network.queue, func() { link.process.Send(link.connection, frame.Frame) })
 	}
