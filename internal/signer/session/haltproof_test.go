@@ -508,3 +508,32 @@ func TestThirdReplicaProvesHaltWhenMembersCannotSignTogether(t *testing.T) {
 	network.runUntil(func() bool { return cluster.GetStatuses(first.key)[2].Fence == nil })
 	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepSkip, noBlock))
 }
+
+func TestGracePeriodCountsFromReachableQuorum(t *testing.T) {
+	measureProof := func(reachable chain.Bitmap) time.Duration {
+		network, first := startLiveNetwork(t, 1)
+		network.nodes[3].isDown, network.view.Reachable = true, reachable
+		for _, node := range network.nodes[:3] {
+			node.restartWithSigner("")
+		}
+		network.getRecoveryDelay = func(*node) time.Duration { return 400 * time.Millisecond }
+		return network.runUntilReady(first)
+	}
+	withQuorum, withoutQuorum := measureProof(chain.Bitmap{0b111}), measureProof(chain.Bitmap{0b11})
+	require.GreaterOrEqual(t, withQuorum, 3*time.Second)
+	require.Greater(t, withoutQuorum, 4*time.Second)
+	require.Less(t, withQuorum, withoutQuorum)
+}
+
+func TestSlowChainResumesInTimeIfOnlySignersRestart(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	network.view.State.Params.BlockIntervalMs = 10_000
+	network.commitBlocks(2)
+	network.nodes[3].isDown = true
+	for _, node := range network.nodes[:3] {
+		node.HandleDisconnected(network.Now, 0)
+		node.cluster.Restart(0, nil, "")
+		node.connect(node.cluster.Replicas...)
+	}
+	require.Less(t, network.runUntilReady(first), 26*time.Second)
+}

@@ -87,6 +87,9 @@ type Context struct {
 	Certificates CertificateStore
 
 	heightStart time.Duration
+	// quorumStart is when the reachable validators last became a quorum, if hasQuorum is set.
+	quorumStart time.Duration
+	hasQuorum   bool
 	shared      *Shared
 	lastID      uint64
 }
@@ -106,7 +109,13 @@ func (c *Context) SetView(view protocol.View) bool {
 	previous := c.View.State
 	c.View = view
 	c.RetainView(view)
-	if previous != nil && previous.Height == view.State.Height {
+	isSameHeight := previous != nil && previous.Height == view.State.Height
+	if !isSameHeight || !c.hasQuorum {
+		c.quorumStart = c.Now
+	}
+	validators := view.State.Validators
+	c.hasQuorum = view.CaughtUp && validators.HasQuorum(validators.SumPower(view.Reachable))
+	if isSameHeight {
 		return false
 	}
 	c.heightStart = c.Now
@@ -133,6 +142,9 @@ func (c *Context) GetQuietPeriod() time.Duration {
 
 // GetHeightStart returns when the view reached its height.
 func (c *Context) GetHeightStart() time.Duration { return c.heightStart }
+
+// GetQuorumStart returns since when a quorum has been reachable at this height, or false if none is.
+func (c *Context) GetQuorumStart() (time.Duration, bool) { return c.quorumStart, c.hasQuorum }
 
 // GetHaltTime returns when the quiet period of the current height ends.
 func (c *Context) GetHaltTime() time.Duration { return c.heightStart + c.GetQuietPeriod() }

@@ -18,6 +18,8 @@ const (
 	maxBundles = 8
 	// maxEvidenceInterval ends the doubling of the time between two copies of evidence, which is large.
 	maxEvidenceInterval = 2 * time.Second
+	// maxGracePeriod can follow the longest quiet period, of 16 s, within the 30 s in which a halt must end.
+	maxGracePeriod = 9 * time.Second
 )
 
 // prover turns the bundles of one height into evidence for replicas.
@@ -156,12 +158,25 @@ func (p *prover) awaitGrace(verdict proof.Verdict) bool {
 		return verdict == proof.Sufficient
 	}
 	p.startGrace()
-	return p.context.Now >= p.graceEnd
+	return p.context.Now >= p.getGraceEnd()
+}
+
+// getGraceEnd also counts the time since a quorum became reachable. Validators that are ahead reveal it by gossip,
+// so the node has listened for them since then, however long a collection takes.
+func (p *prover) getGraceEnd() time.Duration {
+	if start, hasQuorum := p.context.GetQuorumStart(); hasQuorum && p.view == &p.context.View {
+		return min(p.graceEnd, start+p.getGracePeriod())
+	}
+	return p.graceEnd
+}
+
+func (p *prover) getGracePeriod() time.Duration {
+	return min(p.context.GetQuietPeriod(), maxGracePeriod)
 }
 
 func (p *prover) startGrace() {
 	if p.graceEnd == 0 {
-		p.graceEnd = p.context.Now + p.context.GetQuietPeriod()
+		p.graceEnd = p.context.Now + p.getGracePeriod()
 	}
 }
 
