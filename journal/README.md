@@ -90,6 +90,9 @@ All entries, by component:
 | [A live migration misses a block, since the source has the target's window](bugs/source-takes-window-of-target.md) | fixed |
 | [Collections of grants exceed a live chain's budget for broadcasts](bugs/grants-exceed-broadcast-budget.md) | fixed |
 | [Claims reach the proposer a block late](bugs/late-claims.md) | fixed |
+| [Many keys on a thin link never resume a halted chain](bugs/thin-signer-link-in-halt.md) | **open**, narrowed |
+| [With 10 s blocks, a restart of the signers alone halts the chain for 32 s](bugs/grace-after-quiet-period.md) | fixed |
+| [A fast rolling restart misses blocks that commit in round 3 or later](bugs/rolling-restart-in-late-rounds.md) | **open** |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
 | [A home from before its chain let a key sign a reused chain ID](bugs/home-that-names-no-chain.md) | **partly open** |
 | [Eight ways in which a clone stayed unfenced beside its original](bugs/clone-outlasts-veto.md) | **partly open** |

@@ -35,6 +35,9 @@ func (r *Replica) repeatJoins() {
 			pending = append(pending, index)
 		}
 	}
+	if len(pending) >= stormJoinKeyCount && !r.joinPacer.tryRepeat(r.now, r.activeKeys[pending[0]].id) {
+		return
+	}
 	if len(pending) > maxJoinKeyCount {
 		r.nextJoinIndex = pending[stormJoinKeyCount]
 		pending = pending[:stormJoinKeyCount]
@@ -66,6 +69,9 @@ func (r *Replica) handleJoin(peer *peer, identity chain.Hash, join protocol.Join
 	key := r.findKey(join.Key)
 	if key == nil {
 		return
+	}
+	if join.ReplyTo != (chain.Incarnation{}) {
+		r.joinPacer.noteReply(r.now, join.Key)
 	}
 	if key.Stock {
 		key.peerLocks.NoteJoined(peer.index, join.ProtectionState.Lock)

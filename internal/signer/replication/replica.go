@@ -79,6 +79,7 @@ type Replica struct {
 	stockKeyCount, unconfirmedEpochCount int
 	// nextJoinIndex is the index in activeKeys at which repeatJoins continues.
 	nextJoinIndex int
+	joinPacer     joinPacer
 	// nextTakeover is the earliest time at which a passive stock node's request may be due, or zero.
 	nextTakeover time.Duration
 	// nextRootReport is the earliest time at which a trust root awaits its event, or zero.

@@ -35,6 +35,14 @@ func (r *recordReader) newRead(id uint64) *protocol.Read {
 	for _, issued := range r.issued {
 		read.KnownVotes = append(read.KnownVotes, issued.Position)
 	}
+	// A replica retains the issued votes of two heights. Older positions would be most of a read, which a halt repeats.
+	var lastHeight int64
+	for _, position := range read.KnownVotes {
+		lastHeight = max(lastHeight, position.Height)
+	}
+	read.KnownVotes = slices.DeleteFunc(read.KnownVotes, func(known chain.Position) bool {
+		return known.Height < lastHeight-1
+	})
 	return read
 }
 

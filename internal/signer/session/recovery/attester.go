@@ -47,15 +47,20 @@ func (a *attester) handleChallenge(challenge *proofpb.Challenge) {
 		Height: a.GetHeight(), Encoded: encoded.encoded, Halted: a.IsHalted(), Observed: a.HighestSeen,
 		NextValidatorsHash: a.View.State.NextValidators.Hash(),
 	}}}
-	for _, endpoint := range slices.Concat(a.Clusters...) {
-		isRedundant := a.Standby && a.IsOverloaded() && endpoint.Status.NodeCount > 1
-		if endpoint.Status.HoldsKey && !isRedundant {
-			a.SendAtHeight(endpoint, a.GetHeight(), frame)
+	for _, cluster := range a.Clusters {
+		for _, endpoint := range cluster {
+			isRedundant := a.Standby && a.IsOverloaded() && endpoint.Status.NodeCount > 1
+			// A replica without a majority answers nothing, and must get the first challenge after its peers return.
+			if endpoint.Status.HoldsKey && !isRedundant &&
+				(!cluster.IsReachable() || a.uploads.admitChallenge(a.Now, endpoint.ID, encoded.digest)) {
+				a.SendAtHeight(endpoint, a.GetHeight(), frame)
+			}
 		}
 	}
 }
 
-func (a *attester) sendAnswer(attestation *protocol.Attestation) {
+func (a *attester) sendAnswer(endpoint *base.Endpoint, attestation *protocol.Attestation) {
+	a.uploads.noteAnswer(endpoint.ID, attestation.Challenge)
 	index := slices.IndexFunc(a.challenges, func(open *openChallenge) bool {
 		return open.digest == attestation.Challenge
 	})

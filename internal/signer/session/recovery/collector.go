@@ -23,7 +23,7 @@ const (
 	// maxRequestAge is above the longest interval between the copies of a request.
 	maxRequestAge = 8 * time.Second
 	// maxOpenAttempts is the number of challenges for which late answers still count.
-	maxOpenAttempts = 4
+	maxOpenAttempts = 16
 	// maxRequestNonces and maxRequestFirstClaims bound one validator's request. The oldest is dropped.
 	maxRequestNonces      = proof.MaxRequestNonces
 	maxRequestFirstClaims = 4

@@ -223,7 +223,7 @@ func (c *Coordinator) passToRoles(endpoint *base.Endpoint, control *protocol.Rep
 		c.roles.grants.handleSigned(endpoint, control.GrantRequest)
 	}
 	if control.Attestation != nil && c.roles != nil {
-		c.roles.attester.sendAnswer(control.Attestation)
+		c.roles.attester.sendAnswer(endpoint, control.Attestation)
 	}
 }
 

@@ -34,6 +34,7 @@ type sharedHeight struct {
 	drawn     []chain.Address
 	challenge encodedChallenge
 	bundles   []*decodedBundle
+	uploads   uploadLimiter
 	// selections is by the kinds that count, and by the entries of each bundle.
 	selections proof.Memo[[maxBundles]*proof.Entry, []proof.Entry]
 	evidence   proof.Memo[certificateID, []byte]
