@@ -2,6 +2,7 @@ package execution
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -80,12 +81,21 @@ func (g *PoolGossip) HandleMessage(payload []byte) error {
 			message.GetVersion(), len(message.GetClaims()), len(message.GetEvidence()), poolMessageVersion, maxPoolMessageItems)
 	}
 	pool := g.executor.pool
+	// An invalid claim ends its message, so a forger pays one message for each verification. Run has the only access.
+	hasInvalidClaim := false
 	for _, wire := range message.GetClaims() {
 		claim, err := chain.ClaimFromProto(wire)
 		if err != nil {
 			return err
 		}
-		g.enqueueItem(func(state *chain.State) error { return pool.addClaim(state, claim, false) })
+		g.enqueueItem(func(state *chain.State) error {
+			if hasInvalidClaim {
+				return nil
+			}
+			err := pool.addClaim(state, claim, false)
+			hasInvalidClaim = err != nil && !errors.Is(err, chain.ErrStaleClaim)
+			return err
+		})
 	}
 	for _, encoded := range message.GetEvidence() {
 		evidence, err := chain.DecodeEvidence(encoded)

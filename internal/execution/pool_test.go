@@ -166,6 +166,24 @@ func TestForwardItemsToProposersUntilCommitted(t *testing.T) {
 	require.Empty(t, block.Evidence)
 }
 
+func TestForgedClaimEndsItsMessageAndStaleOneDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := executiontest.NewNetwork(t, 0, 10, 10, 10, 10)
+		node := network.StartNode(t, executiontest.Options{})
+		var claims []*chainpb.Claim
+		for index := range 4 {
+			claims = append(claims, newClaim(network, node.State(), index).ToProto())
+		}
+		claims[0].Sequence++
+		claims[2].Signatures[0].Signature[0]++
+		gossip := execution.NewPoolGossip(node.Executor, nil)
+		go func() { assert.NoError(t, gossip.Run(t.Context())) }()
+		require.NoError(t, gossip.HandleMessage(chain.MustMarshal(&executionpb.PoolMessage{Version: 1, Claims: claims})))
+		synctest.Wait()
+		require.Len(t, node.ProposeBlock(t).Claims, 1)
+	})
+}
+
 // claimCounter counts the copies of each claim that each proposer is sent.
 type claimCounter struct {
 	mutex  sync.Mutex
