@@ -65,6 +65,7 @@ func (n *testNode) commitEntry() store.Entry {
 func TestConsensusParamsAreThoseOfTheHeight(t *testing.T) {
 	node, entry := startTestNode(t, 1), startTestNode(t, 1).commitEntry()
 	originalBytes := entry.State.Params.MaxBlockBytes
+	entry.State = new(*entry.State) // The pool of its node reads the original.
 	entry.State.Params.MaxBlockBytes *= 2
 	require.NoError(t, node.store.CommitBlock(entry))
 	node.server.NotifyCommit(entry.State, false)
