@@ -19,7 +19,8 @@ The dialed address lets a replica catch up after both peers were rotated in its 
 ## Costs
 
 - With several administrators, the loss of two replicas takes one more step, and the first `signer replace` fails after 15 s.
-- A replica that has missed the replacement of its only running peer, at a new address, takes no change until the third returns or the operator confirms.
+- A replica that has missed the replacement of every running peer, at new addresses, [takes no change](../../test/known/unknown_successor_needs_confirmation.py) until a known peer returns or the operator confirms.
+  A model that tested this change found that the error then wrongly told the operator to start a peer, and that the runbook lacked the step. Both are corrected. The refusal stays: a revoked administrator can start two successors too.
 - With one administrator, a rotated copy of that home and the passphrase [still replace a replica](../../test/known/rotated_administrator_replaces_replica.py). So does someone who can listen at a stopped peer's address. Both have the keys already.
 
 **Tests:** `TestRevokedAdministratorReplacesNoReplicaThroughIsolatedOne`, `TestConfirmedAdministratorReplacesBothPeersOfLastReplica`, `TestReplicaCatchesUpFromPeersThatWereBothRotated`.

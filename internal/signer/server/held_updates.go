@@ -62,8 +62,9 @@ func (s *server) holdUnlessConfirmed(sender pki.Subject, update home.Update) err
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
-	return fmt.Errorf("it hears no peer, so it cannot tell whether another administrator has revoked %v: start a peer "+
-		"or, if both are lost, run `touch %s` on this replica's machine", sender, path)
+	return fmt.Errorf("it hears no peer with a certificate or address that it knows, so it cannot tell whether another "+
+		"administrator has revoked %v: start such a peer or, if the others are lost or replaced, run `touch %s` on this "+
+		"replica's machine and repeat the command", sender, path)
 }
 
 // holdUpdate keeps update, and reports true, unless this replica hears a peer.
