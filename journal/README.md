@@ -516,6 +516,7 @@ All entries, by component:
 | [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |
 | [An earlier release ran on a migrated home, without its pending transactions](bugs/downgrade-overlooks-pending.md) | fixed |
 | [A healthy chain refused transactions](bugs/healthy-chain-refuses.md) | fixed |
+| [A restarted node took an honest lane's backlog for an excessive rate](bugs/backlog-exceeds-lane-limit.md) | fixed |
 | [Sequences that alternated between origins committed three in 16 blocks](bugs/alternating-sequences-stall.md) | fixed |
 | [A node refused submissions for lack of a lane just after a snapshot](bugs/no-lane-after-snapshot.md) | fixed |
 | [One origin's omitted transactions stopped every other origin](bugs/omitted-backlog-stops-others.md) | fixed |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane/batch"
+	"github.com/haltsafe/haltsafe/internal/lane/tree"
 	"github.com/haltsafe/haltsafe/internal/mesh"
 	"github.com/haltsafe/haltsafe/internal/stream"
 )
@@ -47,7 +48,8 @@ func (n *testNode) sealJunk(byteCount int, isClosing bool) {
 
 func TestFaultyOwnerSealsOnlyItsBurstBeyondItsShare(t *testing.T) {
 	const capacityBytes, batchBytes, secondCount = 400_000, 300_000, 40
-	const burstBytes = maxSavedBlockCount*capacityBytes + batch.MaxBodyBytes
+	const backlogBytes = 10 * capacityBytes * maxConcentration / 4
+	const burstBytes = maxSavedBlockCount*capacityBytes + batch.MaxBodyBytes + backlogBytes
 	for name, test := range map[string]struct {
 		isHalted, replacesLane     bool
 		batchesPerSecond, maxBytes int
@@ -122,4 +124,15 @@ func TestLanesBeyondTheDrawCountOnlyTheirOwnKeysAndEachOnce(t *testing.T) {
 	}
 	table.updateWeights()
 	require.Zero(t, table.findQuorumLag())
+}
+
+// A new subscription starts with the batches of several seconds, which are many blocks.
+func TestBacklogOfAnHonestLaneIsNoExcessAtAShortInterval(t *testing.T) {
+	const interval, capacityBytes = 200 * time.Millisecond, 500_000
+	table := startChain(t, chainOptions{powers: []int64{10, 0}, capacityBytes: capacityBytes}).nodes[1].table
+	table.capacity.commit.BlockInterval = interval
+	for blockIndex := range tree.RetentionPeriod / interval {
+		entries := []Entry{{Encoded: make([]byte, capacityBytes)}}
+		require.NoError(t, table.recordBatch(table.views[0], batchHeader{}, entries), "blockIndex=%d", blockIndex)
+	}
 }

@@ -285,7 +285,11 @@ func (t *laneTable) chargeOwner(view *laneView, byteCount int) error {
 	}
 	charged := t.drainExcess(view.validator)
 	charged.byteCount += byteCount
-	if limit := maxSavedBlockCount*t.capacity.commit.CapacityBytes + batch.MaxBodyBytes; charged.byteCount > limit {
+	// What an honest owner has sealed over seconds can arrive at once.
+	share := min(maxConcentration/float64(t.capacity.laneCount), 1)
+	backlogBytes := int(share * t.capacity.getConfiguredRate() * batch.MaxBacklogPeriod.Seconds())
+	limit := maxSavedBlockCount*t.capacity.commit.CapacityBytes + batch.MaxBodyBytes + backlogBytes
+	if charged.byteCount > limit {
 		t.bannedUntil[view.validator] = max(t.bannedUntil[view.validator], t.mesh.Now()+dropTimeout)
 		return fmt.Errorf("lane exceeds its rate by %d bytes, limit is %d", charged.byteCount, limit)
 	}

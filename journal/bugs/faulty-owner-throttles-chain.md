@@ -4,8 +4,8 @@
 
 | Fault | Before | Cause | Fix | After |
 |---|---|---|---|---|
-| An owner seals 300 kB a second through a halt of 40 s | Every pool took 12 MB, without end | Its excess drained with time, although honest lanes get credit only from blocks | None drains while the node and its peers have no new block | Under 4 MB |
-| It replaces its lane each second | 72 MB, at over four times the chain's capacity | Each lane had its own burst | The excess belongs to the validator, who gets no lane for 30 s beyond it | Under 19 MB |
+| An owner seals 300 kB a second through a halt of 40 s | Every pool took 12 MB, without end | Its excess drained with time, although honest lanes get credit only from blocks | None drains while the node and its peers have no new block | Under 6 MB |
+| It replaces its lane each second | 72 MB, at over four times the chain's capacity | Each lane had its own burst | The excess belongs to the validator, who gets no lane for 30 s beyond it | Under 21 MB |
 | 12 validators with 0.3% of the power together, beside four honest ones, report full and late lanes | 90 of 15,000 transactions were admitted | The median lag and the price counted lanes | They count power, up to a fortieth for each lane | All |
 | 16 such validators open lanes beyond the 24 that were drawn | 12,871 of 15,000 | Each open lane stood for a part of the power without one, and a key counted in each lane that named it | Only the 24 best do, and a key counts once | All |
 | One of 47 validators with a power of 1 each reports a lag | The limit fell to its minimum | An integer division gave all power without a lane to the highest report | The remainder is divided too | No change of the limit |
@@ -26,7 +26,7 @@ In virtual time, one run each, `overload-collapse.json` committed 3,201 transfer
 |---|---|---|
 | With an external application, a peer keeps sending new junk in new streams | Each transaction costs every origin and proposer one `CheckTx`, so the lanes' rate can exceed the application's | An owner cannot judge it, since its verdict could differ from the proposers'. Streams are free to create, so shares by stream do not help |
 | Validators with little power open lanes and seal nothing | Each lane has an equal share of the rate, so 4 honest among 16 carry a quarter | Unequal shares would change every origin's estimate of a queue |
-| An operator uses its keys in turn | Each has a burst of three blocks | The pool stays bounded, but is full |
+| An operator uses its keys in turn | Each has its own burst | The pool stays bounded, but is full |
 | A validator connects to the owners, and reports a saturated core | With a third of the power among an owner's peers, it lowers that owner's rate to 256 KiB/s | The peers are no sample by power, and a cap on one peer's weight only makes it use two nodes. The owners could report their load in their batches, but an overloaded large operator would then no longer lower its peers' rate, which was not measured |
 | A large minority wins over a third of the 24 lanes | It lowers the rate in the same way, for that draw | A sample of 24 has that error |
 

@@ -6,6 +6,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/mesh"
 )
 
+// MaxBacklogPeriod bounds the age of the batches that a Transport delivers at once, after a start or a gap.
+const MaxBacklogPeriod = 10 * time.Second
+
 // Route leads from a lane's owner back to the sender of a submission. Only the Transport reads it. It is immutable.
 type Route []byte
 

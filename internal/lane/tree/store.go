@@ -9,7 +9,7 @@ import (
 
 const (
 	// RetentionPeriod is how long a node serves a batch, unless all batches together exceed MaxRetainedBytes.
-	RetentionPeriod  = 10 * time.Second
+	RetentionPeriod  = batch.MaxBacklogPeriod
 	MaxRetainedBytes = 48 << 20
 	// recordOverheadBytes is the memory of a record besides the encoded batch.
 	recordOverheadBytes = 320
