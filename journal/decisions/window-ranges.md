@@ -45,6 +45,9 @@ An answer names only the highest refused window of a range, since a refusal for 
 | The same with later faults, in the one seed of six whose signers restart inside a requested window: first commit; the next | 26.8 s in round 9; 21.7 s | 18.6 s in round 5; 13.2 s |
 | `distant_key_misses_late_rounds.py` at 120 and 200 ms: missed blocks of 42 | 3 to 7 | 0 |
 
+Simulator seed 505420, under rules version 4, failed through its own check. The chain waited 60 s for the return of power that the thresholds need, and that wait used up the time for every key to recover.
+That time now counts from the last such remedy.
+
 ## Costs
 
 - A stalled height without a restart has a collection every two rounds instead of four.

@@ -80,7 +80,8 @@ func (w *world) requireRecovery() {
 	}
 	firstHeight, deadline := w.ledger.getHeight()+1, w.now+recoveryTimeout
 	for missing := w.findUnrecovered(firstHeight); missing != ""; missing = w.findUnrecovered(firstHeight) {
-		if w.now > deadline {
+		// A remedy that requireProgress has waited for, such as the return of absent power, ends a fault.
+		if w.now > max(deadline, w.healedAt+recoveryTimeout) {
 			w.failf(failureStall, "%s within %v\n%s", missing, recoveryTimeout, w.describe())
 		}
 		w.requireProgress()
