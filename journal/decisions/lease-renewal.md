@@ -30,6 +30,9 @@ So a registration of another process counts until the first one is confirmed as 
 A first version renewed the lease for every split. After a lock, the boundary could then choose the prevote that breaks it, and withhold that for good, where the returning witness
 would have decided for the locked block (`TestSplitPrevoteAfterLockWaitsForWitness`). Such a split still waits for the third replica.
 
+A model that wrote none of the code then restarted the witness twice beside a paused replica (bstock3-1). The first version had reserved the lease for the first epoch with a majority, which ended with the second restart.
+A process now reserves it only for an epoch that has another survivor (`TestLeaseOutlastsRepeatedRestartsBesideSilentReplica`). If that epoch ends before it has adopted the lease, the key still needs a resume.
+
 ## Results
 
 On real processes and busy cores, each of seven runs of `stock_split_slot.py` that split the slot went on, about 14 s later than a run without a split. Ten of those seconds are the detection of the halt.

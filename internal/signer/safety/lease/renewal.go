@@ -64,7 +64,7 @@ func (h *Holder) getFormerEpoch() FormerEpoch {
 // RenewLease adopts the lease of the former epoch if that is due. The replica must apply the new Boundary before it
 // accepts a vote.
 func (h *Holder) RenewLease() {
-	if h.renewal.reservedFor == 0 && h.replica.HasMajority {
+	if h.renewal.reservedFor == 0 && h.replica.HasMajority && h.hasFormerPeer() {
 		h.renewal.reservedFor = h.epochConfig.Epoch
 	}
 	if h.getFormerEpoch().Epoch == 0 || !h.isEpochDurable() {
@@ -84,6 +84,17 @@ func (h *Holder) RenewLease() {
 			return
 		}
 	}
+}
+
+// hasFormerPeer reports whether another process of the former epoch is in the present one. Without it, a reservation
+// would be of no use, and end with that epoch.
+func (h *Holder) hasFormerPeer() bool {
+	for index := range h.peers {
+		if h.peers[index].EpochConfig.Epoch == h.epochConfig.Epoch && h.GetPeerProcess(index) == h.renewal.Members[index] {
+			return true
+		}
+	}
+	return false
 }
 
 // canRenewWith reports whether the peer at index has reserved the same lease for this epoch, and each of the two

@@ -32,6 +32,7 @@ func newRenewalFixture() *renewalFixture {
 			Log: f.replica.Log,
 		}
 	}
+	f.messages[1].InitialMember.Incarnation.Random, f.messages[2].InitialMember.Incarnation.Random = 2, 5
 	f.messages[1].FormerEpoch = FormerEpoch{Epoch: ownEpoch, Members: [...]uint64{1, 2, 3}}
 	return f
 }
@@ -78,14 +79,21 @@ func TestRenewalKeepsTagAndSetsBoundary(t *testing.T) {
 func TestRenewalConditions(t *testing.T) {
 	type step = func(*renewalFixture)
 	stopThird := func(f *renewalFixture) { f.messages[2] = Message{} }
+	keepThird := func(f *renewalFixture) { f.messages[2].InitialMember.Incarnation.Random = 3 }
 	evictPeer := func(f *renewalFixture) { f.setPeerProcess(0, false) }
 	registerClone := func(f *renewalFixture) { f.setPeerProcess(4, false) }
 	registerPeer := func(f *renewalFixture) { f.setPeerProcess(2, false) }
 	confirmPeer := func(f *renewalFixture) { f.setPeerProcess(2, true) }
 	evictSelf := func(f *renewalFixture) { f.editReplica(func(replica *Replica) { replica.Epoch = 0 }) }
 	leaveEpoch := func(f *renewalFixture) { f.HandleMessage(1, Message{}); f.enterEpoch(0, false) }
-	enterEpoch := func(epoch Epoch, hasMajority bool) step {
-		return func(f *renewalFixture) { leaveEpoch(f); f.enterEpoch(epoch, hasMajority) }
+	returnToEpoch := func(f *renewalFixture) { leaveEpoch(f); f.enterEpoch(ownEpoch, false) }
+	enterEpochWith := func(index int, peerEpoch Epoch, hasMajority bool) step {
+		return func(f *renewalFixture) {
+			leaveEpoch(f)
+			message := Message{InitialMember: f.messages[index].InitialMember, EpochConfig: EpochConfig{Epoch: peerEpoch}}
+			f.HandleMessage(index, message)
+			f.enterEpoch(otherEpoch, hasMajority)
+		}
 	}
 	editPeer := func(edit func(*Message)) step { return func(f *renewalFixture) { edit(&f.messages[1]) } }
 	reportEviction := func(index int) step {
@@ -111,7 +119,9 @@ func TestRenewalConditions(t *testing.T) {
 			"an evicted peer beside three logs": {evictPeer, registerPeer},
 			"an evicted peer has rejoined":      {evictPeer, confirmPeer, stopThird},
 			"the peer has superseded its clone": {registerClone, confirmPeer},
-			"an epoch without a majority":       {enterEpoch(otherEpoch, false)},
+			"an epoch without a majority":       {enterEpochWith(1, otherEpoch, false)},
+			"an epoch with a new process":       {enterEpochWith(2, otherEpoch, true)},
+			"an epoch without the peer":         {enterEpochWith(1, 0, true)},
 			"a gap beside three logs":           {hideVote},
 			"a mark at the end of the lease":    {setMarkHeight(13)},
 		},
@@ -119,13 +129,13 @@ func TestRenewalConditions(t *testing.T) {
 			"the peer has a successor":          {registerClone, evictPeer, registerPeer},
 			"this process has a successor":      {editPeer(func(message *Message) { message.FormerEpoch.Members[0] = 4 })},
 			"the peer has left another epoch":   {editPeer(func(message *Message) { message.FormerEpoch.Epoch++ })},
-			"the peer is in another epoch":      {editPeer(func(message *Message) { message.EpochConfig.Epoch++ })},
+			"the peer is in another epoch":      {editPeer(func(message *Message) { message.EpochConfig.Epoch++ }), keepThird},
 			"the peer was evicted here":         {evictPeer, loseThirdLog},
 			"the peer reports its eviction":     {reportEviction(1), stopThird},
 			"this process was evicted":          {evictSelf, stopThird},
 			"the peer has evicted this process": {reportEviction(0), stopThird},
-			"an earlier reservation":            {enterEpoch(otherEpoch, true)},
-			"a return to the former epoch":      {enterEpoch(ownEpoch, false)},
+			"an earlier reservation":            {enterEpochWith(1, otherEpoch, true)},
+			"a return to the former epoch":      {returnToEpoch},
 			"the epoch number is not durable":   {editPeer(func(message *Message) { message.HasMajority = false }), stopThird},
 			"a gap beside an absent log":        {hideVote, stopThird},
 			"a lagging log beside an absent one": {

@@ -110,6 +110,23 @@ func TestLeaseOutlastsSilentReplicaAndOneRestart(t *testing.T) {
 	}
 }
 
+func TestLeaseOutlastsRepeatedRestartsBesideSilentReplica(t *testing.T) {
+	for _, restartedIndex := range []int{0, witnessIndex} {
+		n := newNetwork(t, largePower)
+		cluster := n.startGenerated(3)
+		silent := cluster.Replicas[1]
+		n.Isolate(silent)
+		n.Advance(3 * time.Second)
+		for range 3 {
+			cluster.Restart(restartedIndex, nil, "")
+			n.Advance(renewalTimeout)
+		}
+		n.IsHeld = nil
+		n.Advance(renewalTimeout)
+		require.Zero(t, n.followChain(3, cluster), "restartedIndex=%d", restartedIndex)
+	}
+}
+
 func TestDisplacedProcessesRenewNoLease(t *testing.T) {
 	n := newNetwork(t, largePower)
 	cluster := n.startGenerated(3)
