@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/lane"
 )
 
@@ -83,6 +85,32 @@ func TestRefusedBackupOfALocalTransactionIsResentAfterASnapshot(t *testing.T) {
 	require.Empty(t, overdue)
 	application.refusedPrefix.Store("none")
 	require.Contains(t, listEntryTexts(node.waitForResend(maxHolderTimeout)), "shared")
+}
+
+// Another origin's transaction from before an orderly stop is sent to the node too.
+func TestSavedTransactionThatBecameLocalIsResentAfterASnapshot(t *testing.T) {
+	node, _ := openPlainNode(t)
+	node.deliverTexts(1, "shared")
+	node.HandOver(t.Context())
+	node = node.restartAfterPowerLoss()
+	require.ErrorIs(t, node.submitText("shared").Err, ErrDuplicate)
+	node.commitEmptyBlocks(savedDelayBlocks)
+	height := node.state.Load().Height + 1
+	node.getBlocks().AddBlock(int(height))
+	node.SkipTo(newState(height))
+	overdue, _ := node.policy.listOverdue(t.Context())
+	require.Empty(t, overdue)
+	node.takeEntries()
+	require.Equal(t, []string{"shared"}, listEntryTexts(node.waitForResend(1)))
+}
+
+func TestPanicOfTheWorkLoopEndsRun(t *testing.T) {
+	node, _ := openPlainNode(t)
+	node.ledger.options.HasKey = func(chain.Address) bool { panic("broken invariant") }
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.Panics(t, func() { _ = node.Run(ctx) })
+	require.NoError(t, ctx.Err())
 }
 
 func TestEvictionEndsThePositionOfASharedTransactionAtItsOtherOrigin(t *testing.T) {

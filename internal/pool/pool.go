@@ -166,6 +166,8 @@ func Open(options Options, network Network) (_ *Pool, err error) {
 func (p *Pool) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // A panic would otherwise wait for the goroutines, and leave the node running without its pool.
 	link := p.ledger.link
 	goroutines.Go(func() { p.ledger.history.Run(ctx) })
 	goroutines.Go(func() { link.serveChecks(ctx) })

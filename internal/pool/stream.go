@@ -247,7 +247,9 @@ func (s *streamPool) skipBlocks(state *chain.State) {
 	defer s.mutex.Unlock()
 	clear(s.streamItems) // A local item would seem to have no predecessor in another origin's stream.
 	for _, pending := range s.items {
-		if pending.isDelivered, pending.hasBackup, pending.streams = false, false, nil; pending.isSubmitted() {
+		// Each of these flags leads to a resend, which needs a stream.
+		pending.isDelivered, pending.hasBackup, pending.wasSaved, pending.streams = false, false, false, nil
+		if pending.isSubmitted() {
 			s.suspendItem(pending)
 		} else if pending.local == nil && !pending.isRemoved {
 			s.removeItem(pending)

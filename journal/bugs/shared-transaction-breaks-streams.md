@@ -29,6 +29,8 @@ In seed 33007, each followed one that its client had sent to two nodes.
 Another model found the fault of the resends without any shared transaction: an origin resent one that no batch had brought, whose only stream was the unknown one, without its predecessor. Its script now passes six attempts.
 
 The first version of the snapshot's fix could crash a node that was both holder and origin of a refused transaction, since a resend read the stream that it no longer had. Another model found that by reading (`TestRefusedBackupOfALocalTransactionIsResentAfterASnapshot`).
+A third reached the same panic on real processes, with a saved transaction that a client had sent to the node too. The node then hung without a log line, since the work loop waited for its goroutines before it passed the panic on.
+Both are fixed (`TestSavedTransactionThatBecameLocalIsResentAfterASnapshot`, `TestPanicOfTheWorkLoopEndsRun`).
 
 **Cost:** 8 bytes for each stream of a pending transaction, and one pass over those after each block. After such an eviction, the node proposes nothing of a stream until that starts again.
 
