@@ -728,6 +728,7 @@ All entries, by component:
 | [The upgrade test's set-up fails when 0.1.0 falls behind](bugs/upgrade-test-on-starved-host.md) | **open** |
 | [The signal for a profile ended a process that was starting](bugs/profile-signal-ends-child.md) | fixed |
 | [A stop during the start failed, and nohup had no effect](bugs/stop-signals.md) | fixed |
+| [A deferred wait turned a panic into a silent hang](bugs/deferred-wait-hides-panic.md) | fixed |
 | [A halt test failed for lack of status samples](bugs/halt-without-status-samples.md) | fixed |
 | [partition-settled could have a block in flight](bugs/settled-partition-has-block-in-flight.md) | fixed |
 | [A snapshot test stalled its own chain](bugs/snapshot-test-rejects-polka.md) | fixed |

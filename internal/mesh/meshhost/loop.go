@@ -119,6 +119,8 @@ func (l *Loop) Run(ctx context.Context) {
 	var worker sync.WaitGroup
 	defer worker.Wait()
 	defer close(l.stopped)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // A handler's panic would otherwise wait for the worker, and leave the node running without its mesh.
 	worker.Go(func() {
 		for l.jobs.waitForCalls(ctx, nil) {
 			l.jobs.runCalls()

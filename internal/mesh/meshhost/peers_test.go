@@ -46,3 +46,9 @@ func TestUnresponsivePeerIsNotBanned(t *testing.T) {
 		return len(peers) == 1 && !peers[0].IsSameConnection(closed)
 	}, p2ptest.Timeout/2, 10*time.Millisecond, "a ban lasts a minute")
 }
+
+func TestPanicOfEventEndsTheLoop(t *testing.T) {
+	loop := New(p2ptest.NewHosts(t, 1)[0], chaintest.ChainID, chaintest.NewChain(1).State.Validators)
+	loop.Post(func() { panic("broken invariant") })
+	require.PanicsWithValue(t, "broken invariant", func() { loop.Run(t.Context()) })
+}

@@ -64,10 +64,10 @@ func (h *History) Run(ctx context.Context) {
 		return
 	}
 	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
 	goroutines.Go(func() { h.serveHashRequests(ctx) })
 	goroutines.Go(func() { h.fetchMissingHashes(ctx) })
 	h.maintainPrunedHashes(ctx)
+	goroutines.Wait()
 }
 
 // SetState follows each block and snapshot.

@@ -111,10 +111,10 @@ func (f *Frontend) SetAttachments(attachments []Attachment, keys []protocol.Key)
 // Run serves the attachments until ctx ends.
 func (f *Frontend) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	for {
 		select {
 		case <-ctx.Done():
+			tasks.Wait() // If this were deferred, a panic would wait for tasks that never end.
 			return nil
 		case <-f.changed:
 			f.mutex.Lock()
