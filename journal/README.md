@@ -483,7 +483,7 @@ All entries, by component:
 | [One rate limit, and little admitted in a halt](decisions/one-rate-limit.md) | current |
 | [The pool on lanes](decisions/pool-on-lanes.md) | current |
 | [Resends by any holder](decisions/resends.md) | current |
-| [Twenty seeds of the record of clients](decisions/record-runs.md) | current |
+| [Forty seeds of the record of clients](decisions/record-runs.md) | current |
 | [One stream and one log for each accepting node](decisions/streams.md) | partly superseded by [pool-on-lanes](decisions/pool-on-lanes.md) |
 | [Verifying 3,000 transaction signatures on every node](decisions/transaction-signatures.md) | current |
 | [From submission to commit](decisions/transaction-latency.md) | superseded by [pool-on-lanes](decisions/pool-on-lanes.md) |
