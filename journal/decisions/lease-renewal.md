@@ -33,6 +33,10 @@ would have decided for the locked block (`TestSplitPrevoteAfterLockWaitsForWitne
 A model that wrote none of the code then restarted the witness twice beside a paused replica (bstock3-1). The first version had reserved the lease for the first epoch with a majority, which ended with the second restart.
 A process now reserves it only for an epoch that has another survivor (`TestLeaseOutlastsRepeatedRestartsBesideSilentReplica`). If that epoch ends before it has adopted the lease, the key still needs a resume.
 
+The same model found a regression (bstock3-3). In an existing halt, a replica left its epoch after one second of the witness's silence. The witness returned at once, the replicas changed epochs
+several times, and the lease was lost in 12 of 12 runs. The split must now last 5 s with the third process silent (`TestShortAbsenceOfWitnessEndsNoEpoch`). That adds 5 s to the results below.
+A third replica that returns just as the others leave may still cause such changes, after which the key needs a resume. That was not measured.
+
 ## Results
 
 On real processes and busy cores, each of seven runs of `stock_split_slot.py` that split the slot went on, about 14 s later than a run without a split. Ten of those seconds are the detection of the halt.

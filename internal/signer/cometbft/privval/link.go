@@ -107,7 +107,7 @@ func (l *link) getStatus() AttachmentStatus {
 		status.Remedy = "Restart the node. If that repeats, let this replica connect to the node's peer port."
 		if last := l.requester.lastAnswer.Load(); last != nil && last.isClosed && lacksReplica {
 			status.Remedy = "Start or reconnect the absent replica: the others have not agreed on the node's last vote. " +
-				"In most cases they do so themselves within 20 s of a halt."
+				"In most cases they do so themselves within 25 s of a halt."
 		} else if last != nil && last.isClosed {
 			status.Remedy += " Its last vote was for a slot whose message too few replicas know. If that repeats, " +
 				"the chain needs the votes of other validators."

@@ -48,7 +48,7 @@ func (h *Holder) AdvanceEpoch(now time.Duration) (EpochConfig, bool) {
 	next := h.epochConfig
 	if next.Epoch == 0 {
 		next = h.chooseEpochConfig(now)
-	} else if h.trackMinority(now) || h.mustRenewForSlot() {
+	} else if h.trackMinority(now) {
 		next = EpochConfig{}
 	}
 	if next.Epoch == h.epochConfig.Epoch {
@@ -69,10 +69,10 @@ func (h *Holder) trackWait(now time.Duration, isWaiting bool, timeout time.Durat
 }
 
 // trackMinority reports whether the epoch should be given up: it cannot sign, a peer proof needs two members, and a
-// live peer outside it could found another with this replica.
+// live peer outside it could found another with this replica. A lasting split of a slot counts too.
 func (h *Holder) trackMinority(now time.Duration) bool {
 	if h.replica.HasMajority {
-		return h.trackWait(now, false, 0)
+		return h.trackWait(now, h.mustRenewForSlot(), minorityTimeout)
 	}
 	outsiderCount, pendingCount := 0, 0
 	for index, message := range h.listReplicas {
@@ -94,13 +94,15 @@ func (h *Holder) trackMinority(now time.Duration) bool {
 }
 
 // mustRenewForSlot reports whether the chain is halted at a slot that only the Boundary of a next epoch can decide.
-// With three key holders it cannot, and a replica on release 0.4.0 renews no lease.
+// The third replica must be silent, since it could decide the slot or a peer proof meanwhile.
+// With three key holders no Boundary can, and a replica on release 0.4.0 renews no lease.
 func (h *Holder) mustRenewForSlot() bool {
 	if !h.replica.HasUndecidedSlot || h.replica.Log.IsRecovering || !slices.Contains(h.replica.Witnesses[:], true) {
 		return false
 	}
 	view, height := h.getView(), h.replica.Log.HighWaterMark.Height
 	return view.IsHalted && view.Height+1 == height && h.terms.Held.Contains(height) &&
+		h.countReplicas(func(Message) bool { return true }) < h.replica.Count &&
 		h.countReplicas(func(message Message) bool { return !message.KnowsNonceClaims }) == 0
 }
 

@@ -71,6 +71,23 @@ func TestKeyHolderAndWitnessDecideSplitSlot(t *testing.T) {
 	}
 }
 
+func TestShortAbsenceOfWitnessEndsNoEpoch(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Step: chain.StepPrevote}
+	a, b, witness := cluster.Replicas[0], cluster.Replicas[1], cluster.Replicas[witnessIndex]
+	epoch := n.getStatus(cluster).Lease.Epoch
+	n.isHalted = true
+	n.showChain(a, 3)
+	n.Isolate(witness)
+	n.sendVote(a, prevote, polkaBlock)
+	n.sendVote(b, prevote, nilBlock)
+	n.Advance(1800 * time.Millisecond)
+	require.Equal(t, epoch, n.getStatus(cluster).Lease.Epoch)
+	n.IsHeld = nil
+	n.Advance(time.Second)
+	n.requireOneSignature(a, prevote)
+}
+
 func TestSplitPrevoteAfterLockWaitsForWitness(t *testing.T) {
 	n := newNetwork(t, largePower)
 	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Round: 1, Step: chain.StepPrevote}
