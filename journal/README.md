@@ -84,7 +84,7 @@ All entries, by component:
 |---|---|
 | [An expired trust root rejected a bare quorum](bugs/011-bare-quorum-and-expired-root.md) | **partly open** |
 | [A key misses blocks while two replicas run](bugs/024-silent-replica.md) | **open** |
-| [Keys miss blocks of the main job](bugs/missed-vote-in-main-job.md) | **open** |
+| [Keys miss blocks of the main job](bugs/missed-vote-in-main-job.md) | narrowed; **open** on a starved host |
 | [A bare quorum on slow links resumes after over 30 s](bugs/windows-delay-slow-resumption.md) | **open**, narrowed |
 | [A distant key misses blocks that commit in round 3 or later](bugs/distant-key-misses-late-rounds.md) | fixed |
 | [A live migration misses a block, since the source has the target's window](bugs/source-takes-window-of-target.md) | fixed |

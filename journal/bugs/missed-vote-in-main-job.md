@@ -1,6 +1,6 @@
 # Keys miss blocks of the main job
 
-**Found by:** runs of `jisoo.json` with the code of `5786a171`, on a quiet 32-core machine. It is open.
+**Found by:** runs of `jisoo.json` with the code of `5786a171`, on a quiet 32-core machine. It is narrowed: see [what is left](#what-is-left).
 
 **Symptom:** in four of eight runs the worst key signed 98.9 to 99.4% of the blocks, and in the one run of `jisoo-internet.json` 99.2%. Every run passed its checks. Four runs of `jisoo.json` at `3569047f` missed no block.
 
@@ -10,7 +10,7 @@
 |---|---|---|
 | Two of `jisoo.json` | Height 3, by 21 and by 3 keys | It committed in round 0, and the key that we traced signed only skips. That is the cost of [round windows](../decisions/round-windows.md#costs) at a launch, for a key whose claim is late: a regression |
 | One of `jisoo.json` | Height 179, by two keys | 1 s after `dc-a`'s isolation ended, a standby's precommit was signed 1.4 s after its decision. [The replicas lacked CPU time](#the-return-of-an-isolated-site). That run's worst key missed another block, which was not traced |
-| `jisoo-internet.json` | Height 177 by all 60 keys, and 178 by one | The traced standby had no answer to either vote until 2.7 s after the decision. The cause is unknown |
+| `jisoo-internet.json` | Height 177 by all 60 keys, and 178 by one | The traced standby had no answer to either vote until 2.7 s after the decision. The cause is probably the same: that miss did not recur |
 
 ## The return of an isolated site
 
@@ -44,3 +44,19 @@ The waiting handshakes were not kept: each of their four runs had a request of o
 **Cost:** none measured: 86 to 87 ms of CPU time per node and block, against 84 to 92 in the variants with one thread.
 
 **Test:** `TestOnlyOperatorReplicasChooseTheirThreadCount`. The latency shows only on a saturated host, so it has no test.
+
+## After the fix
+
+Runs at `7da00623`, which also has [the fix of late claims](late-claims.md), with the temporary logging. The worst key signed every block of each.
+
+| Scenario | Slowest vote of a standby after the isolation, ms | Blocks/s | p99 of a transfer, s | CPU per node and block, ms |
+|---|---|---|---|---|
+| `jisoo.json` | 272, 364, 281 | 0.99, 1.00, 1.00 | 4.4, 3.4, 3.0 | 96, 90, 88 |
+| The first 182 s of `jisoo-internet.json` | 925, 303, 519 | 0.97, 0.99, 0.99 | 3.9, 3.7, 3.7 | 99, 95, 95 |
+
+Four isolations on the links of `jisoo-internet.json` gave 438 to 1,171 ms before, and 207 to 526 after, in one run each.
+
+## What is left
+
+- In four further runs of those isolations, the hypervisor withheld 470 to 990 CPU seconds, and the chain made 0.28 to 0.59 blocks/s. The worst key signed 92 and 100% before the fix, and 98 and 100% after it. Those misses were not traced.
+- While 60 restored standbys catch up, a flush on the shared disk took up to 1.07 s on two replicas at once, and a vote 1.2 s. No key missed a block.

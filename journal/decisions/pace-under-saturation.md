@@ -76,4 +76,5 @@ The median node's slowdown is 2 to 3 even on a host that is 62% busy, and costs 
 - The first commit follows a return after 6.6 s, of which 3.3 pass until the median returned key has its halt proof, and 2.3 in two burned rounds.
 - `bare-quorum-slow-links.json` resumed after 20.3 to **30.2** s in ten seeds at `3569047f`, and after 24.2 to 29.0 s in four at `3c9b48e9` (virtual time). Each burned round, or round of an absent proposer, takes 1.9 s.
 - `small-offenders.json` makes 0.88 blocks/s in virtual time, against 0.92 at `3569047f`. Its other figures above include [a regression](../bugs/skipped-transactions-fetched-again.md) that is now fixed.
+  That difference is noise. In ten seeds with `--machine small`, `ccf310a7` made 52 to 56 blocks in 60 s and `3569047f` 51 to 58, and both a mean of 0.90 blocks/s.
 - No run had a commit in an outage, so [that bug](../bugs/commits-in-overloaded-outage.md) stays open.

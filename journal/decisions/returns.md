@@ -75,6 +75,9 @@ Three runs. A fourth, in which the hypervisor withheld the cores, made 0.19 to 0
 Every variant misses votes, since the replay alone takes 1 to 2 s there. Three runs cannot exclude that the priority costs a key one or two blocks more.
 A node does not know whether its key's other node votes.
 
+In four seeds of virtual time at `ccf310a7`, with `--machine small`, the worst key signed 97.1 to 100%. Every miss fell in the 2.2 s after the standbys died. In the two that were traced, the primary was still
+catching up, and first voted 3.8 and 6.0 s after its start. It needed up to 1.8 s for one block. Nothing was changed.
+
 ## An isolated site
 
 Its nodes held their clients for about 3 s. Their own lanes continued, so they counted as cut off only once the last distant peer was unusable, and they then waited for three commits.
