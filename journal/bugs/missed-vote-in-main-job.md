@@ -47,7 +47,7 @@ The waiting handshakes were not kept: each of their four runs had a request of o
 
 ## After the fix
 
-Runs at `7da00623`, which also has [the fix of late claims](late-claims.md), with the temporary logging. The worst key signed every block of each.
+Runs at `7da00623`, with the temporary logging. It forwards [late claims](late-claims.md), the cause at the launch, but predates the rest of that fix (`ab6eb9c0`) and the pacing of Joins. The worst key signed every block of each.
 
 | Scenario | Slowest vote of a standby after the isolation, ms | Blocks/s | p99 of a transfer, s | CPU per node and block, ms |
 |---|---|---|---|---|
