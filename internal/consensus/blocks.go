@@ -32,6 +32,11 @@ func (b *trackedBlock) getPolkaRound() int32 {
 	return b.polka.Round
 }
 
+// forgetContent lets fetchBlock ask the node for the block again.
+func (b *trackedBlock) forgetContent() {
+	b.isComplete, b.isValid, b.isTimely, b.isRequested = false, false, false, false
+}
+
 // blockTable lists blocks from the least to the most recently used.
 type blockTable []*trackedBlock
 
@@ -110,7 +115,6 @@ func (m *Machine) markBlockStored(event BlockStored) {
 // markBlockDiscarded keeps a polka that arrives later from making this node propose a block that nobody may hold.
 func (m *Machine) markBlockDiscarded(event BlockDiscarded) {
 	if event.Height == m.height.number {
-		block := m.height.blocks.get(event.Block)
-		block.isComplete, block.isValid, block.isTimely, block.isRequested = false, false, false, false
+		m.height.blocks.get(event.Block).forgetContent()
 	}
 }

@@ -21,9 +21,14 @@ func (m *Machine) addProposal(proposal chain.SignedMessage) {
 		block := height.blocks.get(proposal.Block)
 		round.proposedAt.setOnce(m.now)
 		round.proposalDelay = m.now - max(m.getDueTime(), min(m.getExpectedProposalTime(), m.now))
+		// Proposers repeat a block once they use the earliest time. The node may have discarded it, or accept it now.
+		isRepeated := block.proposedAt.isSet
+		if isRepeated && block.isValid && !block.isTimely && block.polka == nil {
+			block.forgetContent()
+		}
 		block.proposedAt = round.proposedAt
 		block.proposalRound = round.number
-		if proposal.POLRound != noRound {
+		if proposal.POLRound != noRound || isRepeated {
 			m.fetchBlock(proposal.Block)
 		}
 	}

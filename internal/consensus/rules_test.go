@@ -161,6 +161,23 @@ func TestProposerDoesNotRepeatDiscardedBlock(t *testing.T) {
 	require.EqualValues(t, 1, takeEffect[BuildBlock](node).Round)
 }
 
+func TestRepeatedBlockIsJudgedAgain(t *testing.T) {
+	for _, event := range []Event{
+		BlockValidated{Height: 1, Block: blockX, Valid: true}, BlockDiscarded{Height: 1, Block: blockX},
+	} {
+		node := newTestNode(t, nonProposer)
+		node.receiveProposal(0, blockX, noRound)
+		node.handle(event)
+		node.failRound(0)
+		node.effects = nil
+		node.receiveProposal(1, blockX, noRound)
+		require.Equal(t, blockX, takeEffect[FetchBlock](node).Block)
+		node.requireNoRequest()
+		node.handle(BlockValidated{Height: 1, Block: blockX, Valid: true, Timely: true})
+		node.takeRequest(1, chain.StepPrevote, blockX)
+	}
+}
+
 func TestNilPrecommitWaitsWhileBlockCanWin(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	node.advanceClock(timeouts.Propose)
