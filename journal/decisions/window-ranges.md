@@ -45,7 +45,7 @@ An answer names only the highest refused window of a range, since a refusal for 
 | The same with later faults, in the one seed of six whose signers restart inside a requested window: first commit; the next | 26.8 s in round 9; 21.7 s | 18.6 s in round 5; 13.2 s |
 | `distant_key_misses_late_rounds.py` at 120 and 200 ms: missed blocks of 42 | 3 to 7 | 0 |
 
-Simulator seed 505420, under rules version 4, failed through its own check. The chain waited 60 s for the return of power that the thresholds need, and that wait used up the time for every key to recover.
+The simulator ran seeds 500000 to 529999 at `ab6eb9c0`, with no double signature. Only seed 505420, under rules version 4, failed, through its own check. The chain waited 60 s for the return of power that the thresholds need, and that wait used up the time for every key to recover.
 That time now counts from the last such remedy.
 
 ## Costs
