@@ -237,7 +237,7 @@ var mutants = []mutant{
 		replication, "RevertedReplica", assertion},
 	{"a silent replica stays a member", []edit{{replication + "/revert.go", "if silentProcess == 0 ||", "if true ||"}},
 		replication, "NoPeerHeard", conflictingRelease},
-	{"no grace period", []edit{{"signer/session/recovery/prover.go", "p.context.Now >= p.getGraceEnd()", "true"}},
+	{"no grace period", []edit{{"signer/session/recovery/prover.go", "p.context.Now >= p.graceEnd", "true"}},
 		"signer/session", "WaitsForGracePeriod", assertion},
 	{"a fenced process hides from its clone", []edit{{"signer/session/recovery/veto.go", "status.Fence != nil", "false"}},
 		"signer/session", "TwoFencedProcesses", assertion},

@@ -509,22 +509,6 @@ func TestThirdReplicaProvesHaltWhenMembersCannotSignTogether(t *testing.T) {
 	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepSkip, noBlock))
 }
 
-func TestGracePeriodCountsFromReachableQuorum(t *testing.T) {
-	measureProof := func(reachable chain.Bitmap) time.Duration {
-		network, first := startLiveNetwork(t, 1)
-		network.nodes[3].isDown, network.view.Reachable = true, reachable
-		for _, node := range network.nodes[:3] {
-			node.restartWithSigner("")
-		}
-		network.getRecoveryDelay = func(*node) time.Duration { return 400 * time.Millisecond }
-		return network.runUntilReady(first)
-	}
-	withQuorum, withoutQuorum := measureProof(chain.Bitmap{0b111}), measureProof(chain.Bitmap{0b11})
-	require.GreaterOrEqual(t, withQuorum, 3*time.Second)
-	require.Greater(t, withoutQuorum, 4*time.Second)
-	require.Less(t, withQuorum, withoutQuorum)
-}
-
 func TestSlowChainResumesInTimeIfOnlySignersRestart(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	network.view.State.Params.BlockIntervalMs = 10_000

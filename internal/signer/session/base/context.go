@@ -87,9 +87,6 @@ type Context struct {
 	Certificates CertificateStore
 
 	heightStart time.Duration
-	// quorumStart is when the reachable validators last became a quorum, if hasQuorum is set.
-	quorumStart time.Duration
-	hasQuorum   bool
 	shared      *Shared
 	lastID      uint64
 }
@@ -109,13 +106,7 @@ func (c *Context) SetView(view protocol.View) bool {
 	previous := c.View.State
 	c.View = view
 	c.RetainView(view)
-	isSameHeight := previous != nil && previous.Height == view.State.Height
-	if !isSameHeight || !c.hasQuorum {
-		c.quorumStart = c.Now
-	}
-	validators := view.State.Validators
-	c.hasQuorum = view.CaughtUp && validators.HasQuorum(validators.SumPower(view.Reachable))
-	if isSameHeight {
+	if previous != nil && previous.Height == view.State.Height {
 		return false
 	}
 	c.heightStart = c.Now
@@ -142,9 +133,6 @@ func (c *Context) GetQuietPeriod() time.Duration {
 
 // GetHeightStart returns when the view reached its height.
 func (c *Context) GetHeightStart() time.Duration { return c.heightStart }
-
-// GetQuorumStart returns since when a quorum has been reachable at this height, or false if none is.
-func (c *Context) GetQuorumStart() (time.Duration, bool) { return c.quorumStart, c.hasQuorum }
 
 // GetHaltTime returns when the quiet period of the current height ends.
 func (c *Context) GetHaltTime() time.Duration { return c.heightStart + c.GetQuietPeriod() }

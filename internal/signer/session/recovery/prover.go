@@ -158,25 +158,12 @@ func (p *prover) awaitGrace(verdict proof.Verdict) bool {
 		return verdict == proof.Sufficient
 	}
 	p.startGrace()
-	return p.context.Now >= p.getGraceEnd()
-}
-
-// getGraceEnd also counts the time since a quorum became reachable. Validators that are ahead reveal it by gossip,
-// so the node has listened for them since then, however long a collection takes.
-func (p *prover) getGraceEnd() time.Duration {
-	if start, hasQuorum := p.context.GetQuorumStart(); hasQuorum && p.view == &p.context.View {
-		return min(p.graceEnd, start+p.getGracePeriod())
-	}
-	return p.graceEnd
-}
-
-func (p *prover) getGracePeriod() time.Duration {
-	return min(p.context.GetQuietPeriod(), maxGracePeriod)
+	return p.context.Now >= p.graceEnd
 }
 
 func (p *prover) startGrace() {
 	if p.graceEnd == 0 {
-		p.graceEnd = p.context.Now + p.getGracePeriod()
+		p.graceEnd = p.context.Now + min(p.context.GetQuietPeriod(), maxGracePeriod)
 	}
 }
 

@@ -186,7 +186,7 @@ func (r *requester) evaluateIfDue(missing []missingProofs) {
 	if r.prover.hasEvidence {
 		r.nextEvaluation = r.Now + base.RetryInterval + r.OverloadDelay
 	}
-	if graceEnd := r.prover.getGraceEnd(); r.Now < graceEnd {
+	if graceEnd := r.prover.graceEnd; r.Now < graceEnd {
 		r.nextEvaluation = min(r.nextEvaluation, graceEnd)
 	}
 	r.AwaitDeadline(r.nextEvaluation)
