@@ -391,7 +391,7 @@ All entries, by component:
 | [B112: a slow application halts the chain](bugs/112-slow-application.md) | **partly open** |
 | [Two blocks committed in an outage of an overloaded network (open)](bugs/commits-in-overloaded-outage.md) | **open** |
 | [Rejected proposals filled every disk](bugs/rejected-rounds-fill-the-disk.md) | fixed |
-| [A rejection outlasted the application's reason for it](bugs/cached-rejection.md) | fixed |
+| [A rejection outlasted the application's reason for it](bugs/repeated-block-stays-rejected.md) | fixed |
 | [A small block limit stopped every node](bugs/small-block-limit.md) | fixed |
 | [B91: a quorum that completes three rounds late is lost](bugs/091-late-quorum.md) | fixed |
 | [B92: the cut-off side of a site reports a halt and serves old state](bugs/092-false-halt.md) | fixed |

@@ -21,4 +21,4 @@ in some of 100 runs. An ordinary upgrade would then leave an unfinished block.
 **What remains:** If no peer has the block within 3 s, it executes unchecked. Treating every first block after a deleted `data/` as unfinished would make
 healthy applications need a restart. [A later fix](proxy-restart-in-block.md) covers a block that a peer has, and the restart of a proxy.
 
-**Tests:** `TestEraseStartedBlockOnlyAfterConfirmedRefusal` and `TestCheckLastBlockOfHaltAfterLossOfStore`.
+**Tests:** `TestRecordOnlyConfirmedRefusal` and `TestCheckLastBlockOfHaltAfterLossOfStore`.

@@ -1,12 +1,14 @@
-# A rejection outlasted the application's reason for it
+# One rejection in ProcessProposal and one crash halted four validators
 
-**Found by:** a model that wrote none of the code, testing halts on real processes. Release 0.4.0 has it too.
+**Found by.** A model that wrote none of the code, testing external applications.
 
-**Symptom:** Applications rejected each other's proposals for 35 s, as during an outage of a price feed, and then accepted all. The chain stayed halted.
+**How it showed.** An application rejected a block once, and another validator crashed after its prevote. With 75% online, no block committed for 60 s.
 
-**Cause:** After two refused rounds a proposer uses the earliest valid time, so on an idle chain all its later blocks are equal. Each node answered those from its first verdict.
+**Cause.** The node kept the block as invalid for the whole height, while the others were locked on it. CometBFT precommits a block with a polka without asking the application.
 
-**Fix:** Consensus asks the node again for a repeated block that it has refused or discarded, and a rejected one then goes to `ProcessProposal` again, as in CometBFT.
-A first attempt did that when the block arrived again, and changed nothing: the network delivers each block once.
+**Fix.** A rejected block that breaks no rule of the chain is treated like one that is ahead of the clock: it gets a nil prevote until it has a polka, which includes
+honest validators whose applications accepted it.
 
-**Tests:** `TestRepeatedBlockIsJudgedAgain`, and `rejection_ends.py` in `test/known`.
+**Cost.** A rejected block is stored until its height ends.
+
+**Test.** `TestPolkaOverrulesRejectionByApplication`.

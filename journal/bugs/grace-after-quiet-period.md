@@ -4,7 +4,7 @@
 
 **Cause:** running nodes collect nothing for the quiet period of 16 s, and the grace period then took as long. The two overlap only if the nodes restart too.
 
-**Fix:** the grace period lasts at most 9 s, since the absent validators that it waits for need no block interval to speak. The tester's script took 26.0 s.
+**Fix:** the grace period lasts at most 9 s, since the absent validators that it waits for need no block interval to speak. The reproduction took 26.0 s.
 
 **Undone:** counting it from when a quorum became reachable saved about 1 s on slow links, and did not help here, since a fenced key is not reachable on a live chain.
 On every chain it shortened the wait for a slow attester that could reveal a rollback, which that second does not justify.

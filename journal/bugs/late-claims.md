@@ -1,6 +1,6 @@
 # Claims reach the proposer a block late
 
-**Found by:** runs of [the main job](missed-vote-in-main-job.md), and a tester's restart of 400 keys.
+**Found by:** runs of [the main job](missed-vote-in-main-job.md), and a model's restart of the replicas of 400 keys.
 
 **Symptom:** keys whose first claim missed block 1 signed only skips at height 3. After a restart of all replicas, some of 400 keys on one node missed seven blocks instead of four, and some of 1,000 missed 18.
 

@@ -8,4 +8,4 @@
 
 **Fix:** a request covers the next height only if the same claim is in force there.
 
-**Test:** `TestRequestDoesNotCoverHeightOfAnotherClaim`. The tester's script passes.
+**Test:** `TestRequestDoesNotCoverHeightOfAnotherClaim`. The reproduction on real processes passes.

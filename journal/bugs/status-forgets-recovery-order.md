@@ -1,4 +1,4 @@
-# The status said `ready` while a recovery waited for `confirm-moved` (tops3-2)
+# The status said `ready` while a recovery waited for `confirm-moved`
 
 **Found by:** a model that wrote none of the code, restarting or replacing the target's first replica during `signer recover`.
 

@@ -20,4 +20,4 @@ The handlers of parts, hints, extensions, feeds, challenges and grants needed no
 
 **Cost:** During such an attack, a new route can wait for about a second, followers in the attacker's subnet are declined, and the routed messages of followers can be dropped at the attacked node.
 
-**What remains:** Work that is linear in the bytes received has no limit in total, so peers with a fast link can still load a node. The queue of claims verifies each invalid one of a message, which is about 6,400 a second for peers without stake (calculated). A peer with any stake, or with many subnets, is not subject to the rate of connections.
+**What remains:** Work that is linear in the bytes received has no limit in total, so peers with a fast link can still load a node. A message of claims now ends at its first invalid one. A peer with any stake, or with many subnets, is not subject to the rate of connections.

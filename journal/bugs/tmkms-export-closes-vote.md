@@ -1,4 +1,4 @@
-# An export for tmkms closed a precommit that was never signed (tops3-4)
+# An export for tmkms closed a precommit that was never signed
 
 **Found by:** a model that wrote none of the code, exporting a key with 40% of the power during a halt, and importing the same files again.
 

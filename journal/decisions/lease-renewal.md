@@ -30,10 +30,10 @@ So a registration of another process counts until the first one is confirmed as 
 A first version renewed the lease for every split. After a lock, the boundary could then choose the prevote that breaks it, and withhold that for good, where the returning witness
 would have decided for the locked block (`TestSplitPrevoteAfterLockWaitsForWitness`). Such a split still waits for the third replica.
 
-A model that wrote none of the code then restarted the witness twice beside a paused replica (bstock3-1). The first version had reserved the lease for the first epoch with a majority, which ended with the second restart.
+A model that wrote none of the code then restarted the witness twice beside a paused replica. The first version had reserved the lease for the first epoch with a majority, which ended with the second restart.
 A process now reserves it only for an epoch that has another survivor (`TestLeaseOutlastsRepeatedRestartsBesideSilentReplica`). If that epoch ends before it has adopted the lease, the key still needs a resume.
 
-The same model found a regression (bstock3-3). In an existing halt, a replica left its epoch after one second of the witness's silence. The witness returned at once, the replicas changed epochs
+The same model found a regression. In an existing halt, a replica left its epoch after one second of the witness's silence. The witness returned at once, the replicas changed epochs
 several times, and the lease was lost in 12 of 12 runs. The split must now last 5 s with the third process silent (`TestShortAbsenceOfWitnessEndsNoEpoch`). That adds 5 s to the results below.
 A third replica that returns just as the others leave may still cause such changes, after which the key needs a resume. That was not measured.
 
