@@ -727,6 +727,7 @@ All entries, by component:
 |---|---|
 | [Three violations in the record of clients without a confirmed cause (open)](bugs/unrepeated-record-violations.md) | **open** |
 | [The upgrade test's set-up fails when 0.1.0 falls behind](bugs/upgrade-test-on-starved-host.md) | **open** |
+| [The test of commands under faults took an old frame for a repaired link](bugs/fault-test-stale-liveness.md) | fixed |
 | [The test of the first election vote failed once](bugs/election-vote-test-failed-once.md) | **open** |
 | [The signal for a profile ended a process that was starting](bugs/profile-signal-ends-child.md) | fixed |
 | [A stop during the start failed, and nohup had no effect](bugs/stop-signals.md) | fixed |

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -232,7 +233,11 @@ func (f *faultCase) injectFault(condition string) (repair func()) {
 	case "site cut":
 		f.faultyReplica = "b"
 		f.cutSite()
-		return f.restoreLinks
+		return func() {
+			f.restoreLinks()
+			// A peer counts as heard for a second after its last frame. After that, only a new connection shows it.
+			time.Sleep(time.Second)
+		}
 	case "full disk":
 		f.faultyReplica = victim
 		return f.failDisk(victim)
