@@ -10,7 +10,7 @@ its time, and is not kept current. The [manual](../README.md#documentation) desc
 | [bugs](bugs) | Bug, with its cause, fix and test | *fixed*, *open*, or *code replaced*: the mechanism that had the bug is deleted |
 
 Entries often name a release by its commit: `229d78f` is 0.1.0, `2c8fdea` is 0.2.0, `a30c9c97` is 0.3.0, and `7df23c41` is 0.4.0. Entries from the switch to the mesh until [rules version 5](decisions/release-0.5.0.md) say 0.4.0 and rules version 4 for work that is in 0.5.0. Relays, chunks, forwarding and backups of
-transactions belong to the data path that [0.5.0 deleted](decisions/mesh-switch.md). *Stock* means unmodified CometBFT. Give a new entry a row below.
+transactions belong to the data path that [0.5.0 deleted](decisions/mesh-switch.md). *Stock* means unmodified CometBFT. Labels such as POOL-3 or K24 number the reports of the models that tested 0.4.0, which are not in the repository. Give a new entry a row below.
 
 ## Read these first
 
@@ -695,6 +695,7 @@ All entries, by component:
 | Decision | Status |
 |---|---|
 | [The checker judges windows by recorded times](decisions/checker-recorded-times.md) | current |
+| [23 contradictions in the manual of 0.4.0](decisions/contradictions-in-the-manual.md) | current |
 | [The default test run](decisions/default-test-run.md) | current |
 | [Emulating links and disks for 403 processes](decisions/fault-emulation.md) | current |
 | [Emulating link capacity and TCP's window](decisions/link-capacity.md) | current |

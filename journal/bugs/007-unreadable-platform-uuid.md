@@ -23,5 +23,5 @@ The replica first kept its old identity for good, so an image from before the up
 identity, which makes its nodes claim at once, and uses the old one only for halt proofs under claims that list it
 (`TestFormerIdentityServesOnlyUntilNextClaim`, and `TestDiskImageFromBeforeUpgradeCountsAsMoved` with real processes). It gets no peer proof
 and cannot retire a key before that claim. Until then an image is an [exact clone](../limits/silent-rollback.md).
-That claim also lets a backup from before the upgrade be restored in place, which an independent check had found to count as a move.
+That claim also lets a backup from before the upgrade be restored in place, which a check by another model had found to count as a move.
 An upgrade between a key's first halt proof and its first claim needs `confirm-moved` (by reading).

@@ -18,7 +18,7 @@ directory, and is written once a second (`TestExternalMarkerRevealsRestoreOfWhol
 the real binary). The home's change time was rejected, because `chmod` sets it too. Without a writable directory the replica only warns: a
 container with one volume has no other disk.
 
-An independent check restored a home of the previous release, whose position files are empty. Such a file now counts as copied if its
+A check by another model restored a home of the previous release, whose position files are empty. Such a file now counts as copied if its
 birth time is later than its modification time.
 
 Another check found that commands on stopped homes ignored the external marker. They now read it too.

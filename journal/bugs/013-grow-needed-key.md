@@ -11,7 +11,7 @@
 
 **Tests:** `TestGrowthIsRefusedForKeyThatChainNeeds`.
 
-An independent check found two cases that the guard misses. With other power offline, a smaller key is needed too. Under a claim of one
+A check by another model found two cases that the guard misses. With other power offline, a smaller key is needed too. Under a claim of one
 member the first replica is in every majority, so the second now needs neither a statement nor a record, and such a halt ends by itself
 (`TestGrownClusterResumesHaltWithStateOfFirstReplica`). And a growth before the launch left a generated key restored; `grow` now tells the
 new replicas that it is new (`TestKeyThatWasGeneratedBeforeGrowthStartsChain`).

@@ -11,7 +11,7 @@ A trace showed the cause there: the claim was signed only after the halt proof, 
 **Fix:** the node sends every claim, in messages of 64, to the proposers of the current and the next two rounds too. It repeats them within a height, after 250 ms at first. A new claim no longer resends all others.
 A first claim is signed before the launch, and sent with the halt proof. Sending it earlier would let a copy of the key that gets no proof displace the one that does. No key then missed a block in 8 launches.
 
-A review of this code found that a stranger could have 64 forged claims verified for each message. An invalid claim now ends its message (`TestForgedClaimEndsItsMessageAndStaleOneDoesNot`).
+A model that read this code found that a stranger could have 64 forged claims verified for each message. An invalid claim now ends its message (`TestForgedClaimEndsItsMessageAndStaleOneDoesNot`).
 
 **Left:** a key whose halt proof comes after the proposal of block 1 still misses height 3.
 

@@ -11,7 +11,7 @@ search it after the blocks. If it cannot be opened, pruning and submissions wait
 
 The database also takes retained blocks, 256 at a time, and a submission searches only the later ones. It had read one index for each
 segment: 16 ms for 1,000 segments, which is 16 GiB or 47 days of empty blocks. `tx`, `tx_status` and `block_by_hash` still do, on the RPC's workers.
-At first a file kept the recorded height across restarts. An independent check then deleted LevelDB's journal, which it does not notice, and a
+At first a file kept the recorded height across restarts. A check by another model then deleted LevelDB's journal, which it does not notice, and a
 retained transaction executed twice (`TestLostJournalHidesNoRetainedTransaction`). So the database itself
 [lists the recorded heights](replay-after-snapshot.md).
 

@@ -22,6 +22,6 @@ with no trace of the former genesis remains [a limit](../limits/reset-without-re
 A migration's source also looked complete once it had restarted, although its target had signed on. Its log now holds the height at which the
 key left (`TestResetOfMigrationSourceNeedsFormerHeight`).
 
-An independent check found that the stated height, stored as a mark, also closed the halted height of its own chain once the pin was undone.
+A check by another model found that the stated height, stored as a mark, also closed the halted height of its own chain once the pin was undone.
 The registry now holds it by genesis hash, and it applies only to other ones (`TestPinWithFormerHeightIsUndone`). A recovery across genesis
 hashes needs that statement at its target, and a relaunched log counts as complete only for an undo.

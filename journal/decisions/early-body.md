@@ -11,7 +11,7 @@ block N, selection and dissemination of N+1 ran strictly one after the other.
 
 | Option | Verdict |
 |---|---|
-| A shorter wait | Costs keys their blocks, which is the user's first measure |
+| A shorter wait | Costs keys their blocks, which matter most to an operator |
 | Record late precommits in a later block | A change of the block format and of what applications get in `LastCommit`. Not built |
 | Send only hashes, and gossip transactions to all nodes beforehand | Every node would receive and verify transactions one by one. Batches are what make 260 nodes fit ([transaction-signatures.md](transaction-signatures.md)). Not built |
 | Send the transactions when the block is due, and the header and commit when they are ready | Chosen. No rule or stored format changes |

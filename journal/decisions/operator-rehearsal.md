@@ -25,7 +25,7 @@ five. It could not fail. The test now waits for all targets.
 
 ## Grafana
 
-Neither Debian nor conda-forge had a Grafana package, so the dashboard has still not been displayed. It passes the strict
+No Grafana package was available, so the dashboard has still not been displayed. It passes the strict
 parser and validator of Grafana's Foundation SDK v0.0.22, after gaining the `annotations` field that these require. Reading
 its queries showed that "Keys that cannot sign" stayed at 0 when all of a key's nodes were down, because only
 nodes supplied its series. It now also counts the keys that have no node at the signer.

@@ -50,7 +50,7 @@ A key that moves to a cluster whose other keys follow that chain ID needs an RPC
 The hash is left out while a replica of 0.3.0 is connected, because that release refuses a signed registry with an unknown field.
 Tests: `TestMockChain/ResetChainGetsNoVoteAfterLostLogs`, `RecoveryToResetChainIsRefused`, `TrustRPCFollowsRelaunchAboveRoot`.
 
-A review found four ways around these checks. The first and the last signed twice with the real binaries, after the loss of the logs.
+A model's review found four ways around these checks. The first and the last signed twice with the real binaries, after the loss of the logs.
 
 | Way | Fix | Test |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 "Never sign twice" was spread over nine packages. Four flags described a log's past and were assigned in nine files. Eleven of twenty guards that a
-review disabled were missed by every test.
+model's review disabled were missed by every test.
 
 ## Shape
 

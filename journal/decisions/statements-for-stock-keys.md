@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review doubted that the listed limits were limits, and named a refusal for each. Each was checked on this tree, also beside release 0.4.0.
+A model's review doubted that the listed limits were limits, and named a refusal for each. Each was checked on this tree, also beside release 0.4.0.
 
 | Case | Result |
 |---|---|
