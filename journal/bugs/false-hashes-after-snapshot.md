@@ -28,3 +28,5 @@ largest peers can supply them. That validator could as well repeat the bytes in 
 None was built. Only the application knows which bytes may repeat, and it can refuse the others in `ProcessProposal` or `FinalizeBlock`.
 
 **Test:** `TestTwoValidatorsCorrectTheHashesOfAThird`.
+
+**Still open:** `TestLargestPeerHidesACommittedTransaction` is the expected failure.

@@ -20,7 +20,13 @@ In virtual time, one run each, `overload-collapse.json` committed 3,201 transfer
 
 ## Still open
 
-`TestFalseLoadOfAMinorityLowersTheRateLimit` in test/known shows the fourth. The others are reasoned, and have no test.
+Three of these have an expected failure with a virtual clock. The third and the fifth are reasoned.
+
+| Row | Test | Control | With the fault |
+|---|---|---|---|
+| 1 | `TestFloodOfNewRefusedTransactionsDisplacesSubmissions`, with 333 checks a second | 30 of 30 submissions, beside 200 refused transactions a second | None, beside 400 |
+| 2 | `TestIdleLanesOfAMinorityLowerTheCommittedRate`, with 12 idle owners that have 0.3% of the power | 1,971 of 2,000 transactions a second | 614 |
+| 4 | `TestFalseLoadOfAMinorityLowersTheRateLimit` | A limit of over 2 MB a second | Under 400 kB |
 
 | Fault | Effect | Why it stays |
 |---|---|---|

@@ -28,3 +28,5 @@ unreported offenses reach that, and a deliberate offender can sign one at any he
 A bounded pool cannot show that a height had no offense, so it must either slash between offenses or let one escape. The first harms only stake that the offender could harm with one more vote.
 
 **Tests:** `TestSlashesMatchAModelOfEveryUnitOfStake` for versions 4 and 5, `TestStakeBetweenOffensesPaysOnlyAfterTooManyOfThem`, `TestOffensesAreListedUntilTheirRangeCoversThem`.
+
+**Still open:** `TestStakeInNoDoubleVoteIsSlashed` is the expected failure, for the 17th offense and for stake from before rules version 4.

@@ -42,3 +42,14 @@ kept the supply through checkpoints and exports. It found three faults. The time
   unbondings that share their delegation's queue instead of copying it.
 - Each later offense visits all of the validator's delegations again, and evidence has no fee. With 49,000 delegations each such block took
   0.21 to 0.25 s, against under 1 ms in version 3. Open: delaying the slashes would also delay the unbonding queue, so it needs an index of deposits by validator and height.
+
+**The delay of a block is still open.** `TestUndelegationRewritesARecordForEachTopUp` is its expected failure. A limit on the deposits that one undelegation moves
+was considered, and not built, since three other steps also visit a whole queue within one block. These are three runs with 604,800 deposits, on saturated cores:
+
+| Step | Operation | Seconds |
+|---|---|---|
+| An undelegation | `moveNewest` | 3.8, 4.8, 9.2 |
+| The end of an unbonding, or the first top-up after an unbonding period | `removeThrough` | 1.0, 1.4, 1.5 |
+| A slash | `removeThrough`, and `sumAmounts` for the rest | 0.5, 0.6, 0.7 for the latter |
+
+One block can also hold any number of such undelegations. A fix therefore needs a budget for each block in all four steps, with their progress in the state, which is a new stored format.
