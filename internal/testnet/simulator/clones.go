@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
 )
 
@@ -107,13 +106,7 @@ func (w *world) restartClaimedClones() (hasRestarted bool) {
 			return claim.GetMember(clone.index).Identity != clone.identity ||
 				cluster.replicas[clone.index].identity == clone.identity
 		})
-		originalCount := 0
-		for _, original := range cluster.replicas {
-			if claim.GetMember(original.index).Identity == original.identity {
-				originalCount++
-			}
-		}
-		if len(listed) == 0 || protocol.IsMajority(originalCount, len(cluster.replicas)) {
+		if len(listed) == 0 || cluster.hasListedMajority(claim) {
 			continue
 		}
 		for _, clone := range listed {

@@ -138,7 +138,7 @@ func (w *world) getWorstState(validator *validator) protocol.KeyState {
 // lists is in no majority.
 func (c *cluster) getMajorityState(validator *validator) protocol.KeyState {
 	states := make([]protocol.KeyState, len(c.replicas))
-	claim := c.replicas[0].world.ledger.getLatestState().Claims.Get(validator.publicKey).Latest
+	claim := c.getLatestClaim(validator)
 	for index, process := range c.replicas {
 		isDisplaced := !c.hasConfirmedMove && slices.ContainsFunc(c.removedClones, func(clone *replicaProcess) bool {
 			return clone.identity != process.identity && clone.identity == claim.GetMember(index).Identity

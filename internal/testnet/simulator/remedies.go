@@ -49,8 +49,7 @@ func (w *world) returnAbsentPower() bool {
 func (w *world) confirmClonesAreDead() (hasConfirmed bool) {
 	for _, cluster := range w.clusters {
 		isAsking := func(process *replicaProcess) bool { return process.namesCommand("signer confirm-moved") }
-		if len(cluster.removedClones) == 0 || cluster.hasConfirmedMove ||
-			!slices.ContainsFunc(cluster.replicas, isAsking) {
+		if !cluster.mayConfirmMove() || !slices.ContainsFunc(cluster.replicas, isAsking) {
 			continue
 		}
 		cluster.confirmMove()
@@ -59,8 +58,39 @@ func (w *world) confirmClonesAreDead() (hasConfirmed bool) {
 	return hasConfirmed
 }
 
+// mayConfirmMove allows one statement after a clone. A statement ends with the key's next claim, so it allows another
+// if the ledger has a later claim in which the running machines are no majority.
+func (c *cluster) mayConfirmMove() bool {
+	if !c.hasConfirmedMove {
+		return len(c.removedClones) > 0
+	}
+	return slices.ContainsFunc(c.validators, func(validator *validator) bool {
+		claim := c.getLatestClaim(validator)
+		return claim.GetSequence() > c.confirmedSequences[validator] && claim.ClusterID == c.id &&
+			!c.hasListedMajority(claim)
+	})
+}
+
+func (c *cluster) getLatestClaim(validator *validator) *chain.Claim {
+	return c.replicas[0].world.ledger.getLatestState().Claims.Get(validator.publicKey).Latest
+}
+
+// hasListedMajority reports whether claim lists the machines of a majority of the replicas.
+func (c *cluster) hasListedMajority(claim *chain.Claim) bool {
+	listedCount := 0
+	for _, process := range c.replicas {
+		if claim.GetMember(process.index).Identity == process.identity {
+			listedCount++
+		}
+	}
+	return protocol.IsMajority(listedCount, len(c.replicas))
+}
+
 func (c *cluster) confirmMove() {
-	c.hasConfirmedMove = true
+	c.hasConfirmedMove, c.confirmedSequences = true, map[*validator]uint64{}
+	for _, validator := range c.validators {
+		c.confirmedSequences[validator] = c.getLatestClaim(validator).GetSequence()
+	}
 	statement := &protocol.ConfirmMoved{Members: c.listMembers()}
 	for _, process := range c.replicas {
 		for _, validator := range c.validators {

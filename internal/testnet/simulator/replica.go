@@ -31,6 +31,8 @@ type cluster struct {
 	// exposedIndex is the replica that may be rolled back or cloned, if only one may.
 	exposedIndex                    int
 	wasRolledBack, hasConfirmedMove bool
+	// confirmedSequences has each key's latest claim at the time of the last `signer confirm-moved`.
+	confirmedSequences map[*validator]uint64
 	// operatorID is zero in the target of a migration, which inherits it.
 	operatorID   chain.Hash
 	durableMarks map[durableKey]chain.Position
