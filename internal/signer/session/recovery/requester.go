@@ -82,8 +82,12 @@ func findMissingProofs(
 				return !group.Member && group.Listed && cluster.HasMajority(base.IsListedIn(sequence)) &&
 					(!hasSigners || isPeerProofOverdue(endpoint))
 			}
+			// Attesters take a request without a handover for one of the source, and then cover no later handover. So a
+			// target requests nothing for its own claim until it has a handover, or that claim is in force.
+			isAwaitingClaim := status.Migration.Handover == nil && claims.GetInForce(height).IsBound() &&
+				claims.GetInForce(height).ClusterID != status.Replica.ClusterID
 			// The node's clone could not veto the proof.
-			if (needsHaltProof(current) || needsHaltProof(next)) && c.GetNodeCloneTime() == 0 {
+			if (needsHaltProof(current) || needsHaltProof(next) && !isAwaitingClaim) && c.GetNodeCloneTime() == 0 {
 				missing.fenced = append(missing.fenced, endpoint)
 			}
 			if status.FencedRounds.LockUnknown && status.FencedRounds.Height == height {
