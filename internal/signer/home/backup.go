@@ -22,13 +22,15 @@ import (
 )
 
 const (
-	// backupComment is the zip archive's comment, and carries the format version. Version 1 was not encrypted.
-	backupComment          = "haltsafe-signer-backup/2"
-	plaintextBackupComment = "haltsafe-signer-backup/1"
-	zipMagic               = "PK"
+	// backupComment is the zip archive's comment, and carries the format version. Version 1 was not encrypted, and
+	// version 2 has no registry from EncodeArchived.
+	backupComment = "haltsafe-signer-backup/3"
+	zipMagic      = "PK"
 	// maxBackupSize limits the extracted content. A home with 10,000 keys has under 30 MiB.
 	maxBackupSize = 256 << 20
 )
+
+var readableBackupComments = []string{"haltsafe-signer-backup/1", "haltsafe-signer-backup/2", backupComment}
 
 // backupDirectories leave out the log. An old log proves nothing, and a home without one always starts fenced.
 var backupDirectories = []string{path.Dir(RegistryFile), KeyDirectory}
@@ -182,6 +184,13 @@ func (h *Home) collectFiles() (Backup, error) {
 			}
 		}
 	}
+	if err := h.readRegistry(); err != nil {
+		return nil, err
+	}
+	// A registry of an earlier format version keeps its bytes, since a replica's first start converts it.
+	if contents := h.GetRegistry(); contents.Version == registry.FormatVersion {
+		backup[RegistryFile] = contents.EncodeArchived()
+	}
 	return backup, nil
 }
 
@@ -264,7 +273,7 @@ func decodeBackup(content []byte) (Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	if archive.Comment != backupComment && archive.Comment != plaintextBackupComment {
+	if !slices.Contains(readableBackupComments, archive.Comment) {
 		return nil, fmt.Errorf("archive has comment %.40q, expected %q", archive.Comment, backupComment)
 	}
 	files, remainingSize := Backup{}, uint64(maxBackupSize)

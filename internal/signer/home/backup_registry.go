@@ -8,7 +8,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -57,6 +56,6 @@ func (b Backup) mergeRegistry(registryPath string) error {
 		}
 	}
 	merged, _ := archived.Merge(current)
-	b[RegistryFile] = protocol.EncodeJSON(merged)
+	b[RegistryFile] = merged.EncodeArchived()
 	return cmp.Or(archived.Cluster.CheckSameRoles(current.Cluster), merged.Validate())
 }

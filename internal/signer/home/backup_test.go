@@ -27,7 +27,7 @@ func TestBackupHoldsOnlyConfigurationAndKeys(t *testing.T) {
 		_, err := decodeBackup(newArchive(t, backupComment, name))
 		require.ErrorContains(t, err, "expected only files in", name)
 	}
-	_, err = decodeBackup(newArchive(t, "haltsafe-signer-backup/3", RegistryFile))
+	_, err = decodeBackup(newArchive(t, "haltsafe-signer-backup/4", RegistryFile))
 	require.ErrorContains(t, err, "archive has comment")
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 const (
@@ -13,9 +14,12 @@ const (
 	FormatVersion = 3
 	// compatibleFormatVersion lacks only optional fields, so it needs no conversion.
 	compatibleFormatVersion = 2
+	// archivedFormatVersion has the fields of FormatVersion. Release 0.4.0 refuses it. That release ignores the fields and
+	// rules that guard against a chain's reset, and a restored home has no log whose version would stop it.
+	archivedFormatVersion = 4
 )
 
-// Decode reads and validates a stored registry of any version up to FormatVersion.
+// Decode reads and validates a stored registry of any version up to FormatVersion, or the result of EncodeArchived.
 func Decode(text []byte) (*Registry, error) {
 	var header struct{ Version int }
 	if err := json.Unmarshal(text, &header); err != nil {
@@ -28,13 +32,25 @@ func Decode(text []byte) (*Registry, error) {
 		decoded, err = decodeVersion1(text)
 	case compatibleFormatVersion, FormatVersion:
 		err = configfile.DecodeJSON(text, decoded)
+	case archivedFormatVersion:
+		err = configfile.DecodeJSON(text, decoded)
+		decoded.Version = FormatVersion
 	default:
-		err = fmt.Errorf("registry has format version %d, expected 1 to %d", header.Version, FormatVersion)
+		err = fmt.Errorf("registry has format version %d, expected 1 to %d", header.Version, archivedFormatVersion)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return decoded, decoded.Validate()
+}
+
+// EncodeArchived returns the form of r for a backup.
+func (r *Registry) EncodeArchived() []byte {
+	archived := *r
+	if archived.Version == FormatVersion {
+		archived.Version = archivedFormatVersion
+	}
+	return protocol.EncodeJSON(&archived)
 }
 
 // decodeVersion1 converts a registry that identifies keys by their public key alone.
