@@ -67,6 +67,7 @@ func TestNodeRefusesRevokedReplicaEvenAfterRestart(t *testing.T) {
 	c.runAdmin("signer", "replace", "b", "--output", c.Join("new-b"))
 	c.startReplica("b", c.Join("b"))
 	waitForReplicaB(false, expectedError)
+	require.Contains(t, node.GetStatus(credential.PublicKey).Replicas[replicaB].State, "haltsafe signer replace")
 
 	stop()
 	c.StopReplicas("a", "w")

@@ -102,10 +102,15 @@ func diagnoseMajority(status Status) []Problem {
 		}
 	}
 	problem := Problem{Severity: SeverityCritical}
+	isOutdated := func(replica ReplicaReport) bool { return replica.isOutdated }
 	switch {
 	case isRefused && !status.HasAnswer():
 		problem.Summary = "the replicas run, but refuse this home, so the state of the keys is unknown"
 		problem.Remedy = "Use the current admin home, or a key-holding replica's home. Signing needs neither."
+	case !status.HasAnswer() && slices.ContainsFunc(status.Replicas, isOutdated):
+		problem.Summary = "no replica with a valid certificate answers, so the state of the keys is unknown"
+		problem.Remedy = "Restore each replica with an outdated home from a backup that was made after the rotation of its " +
+			"certificate, or run `haltsafe signer replace` for it."
 	case !status.HasAnswer():
 		problem.Summary = "no replica answers, so the state of the keys is unknown"
 		problem.Remedy = "Check the route from this machine, and start the replicas. " +

@@ -174,3 +174,12 @@ func TestStatusNamesKeyWhoseStandbyIsBehind(t *testing.T) {
 	all[1].status.Keys[1].Nodes[1].Height = 10
 	require.Contains(t, formatScreen(newStatus(contents, all)), "key key-1: one of its nodes is behind")
 }
+
+func TestOutdatedSingleReplicaNeedsNoRecovery(t *testing.T) {
+	contents, _ := newHealthyCluster(1)
+	contents.Cluster.Members = contents.Cluster.Members[:1]
+	problem := newStatus(contents, replies{{err: errOutdatedHome}}).Problems[0]
+	require.Equal(t, SeverityCritical, problem.Severity)
+	require.Contains(t, problem.Remedy, "haltsafe signer replace")
+	require.NotContains(t, problem.Remedy, "signer recover")
+}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -50,11 +51,18 @@ func (m *Multiplexer) saveRevocations() {
 	}
 }
 
+// revokedReplicaError means that a replica runs with a certificate from before a rotation or a replacement.
+type revokedReplicaError struct{ subject pki.Subject }
+
+func (e revokedReplicaError) Error() string {
+	return fmt.Sprintf("the certificate of %v is revoked", e.subject)
+}
+
 // checkReplica fails if the certificate at the other end of connection is revoked.
 func (m *Multiplexer) checkReplica(link *link, connection *transport.Connection) error {
 	serials := m.revocations.serials[filepath.Base(link.path)]
 	if _, isRevoked := slices.BinarySearch(serials, connection.Remote.Serial); isRevoked {
-		return fmt.Errorf("the certificate of %v is revoked", connection.Remote)
+		return revokedReplicaError{connection.Remote}
 	}
 	return nil
 }

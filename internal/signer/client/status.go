@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -13,12 +14,15 @@ type Status struct {
 	Replicas []ReplicaStatus
 }
 
+const stateRevoked = "refused, since its certificate is revoked: restore a backup from after the rotation, or run " +
+	"`haltsafe signer replace`"
+
 // ReplicaStatus is the node's view of one replica.
 type ReplicaStatus struct {
 	Cluster, Name, Address string
 	Connected              bool
 	RoundTrip              time.Duration
-	// State is "ready", "unreachable", "connecting" or "fenced: " and the missing proof.
+	// State is "ready", "unreachable", stateRevoked, "connecting" or "fenced: " and the missing proof.
 	State string
 	// Error says why the last connection failed. It may contain addresses.
 	Error string
@@ -38,6 +42,9 @@ func (m *Multiplexer) GetStatus(key chain.PublicKey) Status {
 		}
 		if link.lastError != nil {
 			replica.Error = link.lastError.Error()
+		}
+		if _, isRevoked := errors.AsType[revokedReplicaError](link.lastError); isRevoked {
+			replica.State = stateRevoked
 		}
 		if link.connection != nil {
 			replica.Connected = true
