@@ -72,6 +72,7 @@ func (r *Replica) handleJoin(peer *peer, identity chain.Hash, join protocol.Join
 	}
 	if join.ReplyTo != (chain.Incarnation{}) {
 		r.joinPacer.noteReply(r.now, join.Key)
+		key.misses.notePeerMark(peer, join.ProtectionState.HighWaterMark.Height)
 	}
 	if key.Stock {
 		key.peerLocks.NoteJoined(peer.index, join.ProtectionState.Lock)

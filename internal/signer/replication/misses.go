@@ -30,6 +30,8 @@ type missCounter struct {
 	proposal      chain.Position
 	proposalCause protocol.MissCause
 	times         precommitTimes
+	// peerMarks is indexed by replica.
+	peerMarks [protocol.MaxReplicas]peerMark
 }
 
 // noteRequest records that a node has asked this replica or a peer for message.
@@ -114,12 +116,38 @@ func (k *keyState) addMissed(run protocol.MissedBlocks) {
 	k.missed = protocol.AppendMissedBlocks(k.missed, run)
 }
 
-// addSkipped counts the heights of run that are above the mark. Only a member of a majority knows that no other node
-// has voted there.
+// peerMark is the height of a peer's mark. It holds while the peer's later votes arrive, that is, until the next
+// resynchronization.
+type peerMark struct {
+	height                 int64
+	resynchronizationCount uint64
+}
+
+func (c *missCounter) notePeerMark(peer *peer, height int64) {
+	c.peerMarks[peer.index] = peerMark{max(height, c.peerMarks[peer.index].height), peer.resynchronizationCount}
+}
+
+// notePeerVote takes a vote above the highest commit for the peer's mark. The frame of a repeated vote, which may be
+// far below that mark, brings a later commit.
+func (k *keyState) notePeerVote(peer *peer, vote *protocol.PeerVote) {
+	if vote.Refusal == 0 && vote.Height > k.chain.certificates[protocol.KindCommit].Height {
+		k.misses.notePeerMark(peer, vote.Height)
+	}
+}
+
+// addSkipped counts the heights of run that are above the current marks of a majority. Any other may have a vote that
+// another node has requested.
 func (r *Replica) addSkipped(key *keyState, run protocol.MissedBlocks) {
-	group := key.GetGroupAt(run.LastHeight)
+	group, markCount := key.GetGroupAt(run.LastHeight), 1
 	run.FirstHeight = max(run.FirstHeight, key.GetHighWaterMark().Height+1, group.GetFirstHeight())
-	if run.FirstHeight <= run.LastHeight && protocol.IsMajority(r.countLiveMembers(group), r.config.Count) {
+	for _, peer := range r.peers {
+		mark := key.misses.peerMarks[peer.index]
+		run.FirstHeight = max(run.FirstHeight, mark.height+1)
+		if r.canSignWith(group, peer) && mark.resynchronizationCount == peer.resynchronizationCount {
+			markCount++
+		}
+	}
+	if run.FirstHeight <= run.LastHeight && group.IsMember() && protocol.IsMajority(markCount, r.config.Count) {
 		key.addMissed(run)
 	}
 }

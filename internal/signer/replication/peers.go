@@ -32,6 +32,8 @@ type peer struct {
 	hasSentPendingClaims bool
 	// joinQueue lists, once each, the keys whose Joins the resynchronization has yet to send. Some may have been removed.
 	joinQueue []*keyState
+	// resynchronizationCount rises whenever frames of this link may have been lost.
+	resynchronizationCount uint64
 }
 
 type peerProcess struct {

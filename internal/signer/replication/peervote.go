@@ -75,6 +75,7 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 		return
 	}
 	key.peerLocks.NoteShown(vote.Lock, key.GetHighWaterMark())
+	key.notePeerVote(peer, vote)
 	entry := key.FindEntry(vote.Position)
 	mayHaveLost := entry != nil && !entry.IsIssued() && entry.SignPayload != vote.SignPayload && key.Stock
 	switch {

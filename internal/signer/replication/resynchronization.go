@@ -9,6 +9,7 @@ const maxResynchronizedKeyCount = 256
 // resynchronizePeer repeats what peer may have missed: leases and open votes at once, and Joins in batches. Only
 // availability depends on it, because any frame may be lost or delayed.
 func (r *Replica) resynchronizePeer(peer *peer) {
+	peer.resynchronizationCount++
 	clear(peer.known)
 	r.sendHeartbeat(peer)
 	r.sendPendingClaims(peer)

@@ -54,6 +54,31 @@ func TestHeightsThatSnapshotSkipsCountAboveMark(t *testing.T) {
 	}
 }
 
+// A replica that returns from a partition hears its peers before it knows what they have signed for the standby.
+func TestReplicaAfterPartitionCountsNoSkippedHeight(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	stoppedSession, stoppedLinks, replicas := first.Session, first.links, first.cluster.Replicas
+	first.links = nil
+	first.restart(replicas[1:]...)
+	network.runUntilReady(first)
+	network.commitBlocks(1)
+	network.Isolate(replicas[0])
+	for range 4 {
+		network.commitBlock()
+	}
+	require.True(t, network.view.LastCommit.Signers.Has(0))
+	// A longer silence would end with a peer proof, which merges the marks.
+	network.run(1200 * time.Millisecond)
+	network.InFlight, network.IsHeld = nil, nil
+	network.run(500 * time.Millisecond)
+
+	first.Session, first.links = stoppedSession, stoppedLinks
+	first.SetView(network.Now, protocol.View{State: network.view.State, LastCommit: network.view.LastCommit})
+	first.flush()
+	network.settle()
+	require.Empty(t, first.getStatus().Missed)
+}
+
 func TestNodeReportsKeyWithoutStakeOnlyOnLiveChain(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	cluster := network.NewCluster("joining", 1, false, signertest.NewKey("unstaked", false))
