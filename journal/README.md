@@ -159,6 +159,7 @@ All entries, by component:
 | [A restore trusts a backup from before a reset was postponed](bugs/restore-across-postponed-reset.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
 | [A recovery trusted the former height of a postponed reset](bugs/standby-misses-postponed-reset.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
 | [A wrong pin with `--stop-signing` could not be undone](bugs/wrong-pin-with-stop-signing.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
+| [A restored migration's target stayed suspended](bugs/restored-target-counts-as-source.md) | open |
 
 ## Signer: commands, status and audit
 
@@ -252,6 +253,8 @@ All entries, by component:
 | [A witness of 2c8fdea rejected every change after a new credential](bugs/released-witness-rejects-changes.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
 | [`credential revoke NAME` succeeded while a key holder of 2c8fdea served that name](bugs/revoked-name-in-upgrade.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
 | [A replica of 2c8fdea learned no revocation from upgraded peers](bugs/upgrade-loses-revocation.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
+| [A replica from before a rotation looked unreachable](bugs/outdated-replica-looks-unreachable.md) | fixed |
+| [The journal listed signed blocks as missed](bugs/signed-blocks-listed-as-missed.md) | fixed |
 
 ## Signer: CometBFT keys
 
@@ -689,6 +692,7 @@ All entries, by component:
 | [Accepted evidence was lost in a restart](bugs/evidence-lost-in-restart.md) | fixed |
 | [After a takeover, an offense of the former chain got a false time and power](bugs/evidence-of-a-former-chain.md) | fixed |
 | [Free evidence stalled blocks and payouts](bugs/free-evidence-stalls-blocks-and-payouts.md) | fixed |
+| [Release 0.4.0 ran on a home from a backup of 0.5.0](bugs/downgrade-opens-restored-home.md) | fixed |
 
 ## Tests and measurements
 
@@ -742,3 +746,4 @@ All entries, by component:
 | [Gossip and subscription tests failed on a saturated host](bugs/gossip-tests-on-wall-time.md) | code replaced by [mesh-switch](decisions/mesh-switch.md) |
 | [How many nodes a sentry serves](decisions/nodes-behind-a-sentry.md) | current |
 | [A thin link to the signer stayed full of proofs, and no key signed](bugs/signer-link-full-of-proofs.md) | fixed |
+| [The simulated operator confirmed a move only once](bugs/simulator-confirms-move-once.md) | fixed |
