@@ -2,34 +2,22 @@
 """A needed validator's signer crashes between its precommit and its vote extension. In the halt, the operator deletes the node's
 data/, and restarts node and signer. The remedy in the node's status must end the halt. CONTROL=1 keeps data/.
 """
-from harness.external import *
-
-EXTEND_VOTE, VERIFY_EXTENSION, ENABLE_HEIGHT, ACCEPT, REJECT = 18, 19, 5, 1, 2
+from harness.extensions import *
 
 
-class ExtensionApplication(Application):
-    """Requires the extensions of all three validators. A set failing_signer crashes during a slow ExtendVote."""
+class ExtensionApplication(ExtendingApplication):
+    """Requires the extensions of all three validators."""
 
-    failing_signer = None
+    def wait_before_crash(self, height):
+        time.sleep(0.7)
 
     def answer_request(self, kind, request):
-        if kind == EXTEND_VOTE and self.failing_signer:
-            time.sleep(0.7)
-            self.failing_signer.stop()
-            self.failing_signer = None
-        if kind == EXTEND_VOTE:
-            return {1: b"price"}
-        if kind == VERIFY_EXTENSION:
-            return {1: ACCEPT}
         if kind == PREPARE_PROPOSAL:
             votes = [Request(vote) for vote in Request(request.get(3, b"")).list_values(2)]
             return {1: b"%d has %d extensions" % (request[5], sum(4 in vote for vote in votes))}
         if kind == PROCESS_PROPOSAL:
             return {1: REJECT if request[5] > ENABLE_HEIGHT and not request[1].endswith(b" 3 extensions") else ACCEPT}
-        response = super().answer_request(kind, request)
-        if kind == FINALIZE_BLOCK and request[5] == 2:
-            return response | {4: {5: {1: ENABLE_HEIGHT}}}
-        return response
+        return super().answer_request(kind, request)
 
 
 def check_resumption():
