@@ -19,11 +19,12 @@ const (
 	conflictReportDuration = 30 * time.Second
 )
 
-var errSharedKey = errors.New("another running node has the same node key")
+var errSharedKey = errors.New("another process with the same node key has replaced this one")
 
+// identityConflict describes a proof that another process runs with this node's key.
 type identityConflict struct {
 	description string
-	reportedAt  time.Time
+	provenAt    time.Time
 }
 
 // inheritIncarnations records that c replaces existing.
@@ -48,14 +49,15 @@ func (h *Host) getCloneSignBytes(proof *p2ppb.CloneProof) []byte {
 }
 
 // exchangeCloneProofs verifies the rival's proof, and gives reporter one for the rival: at once or, if it has refused
-// this process, in the next hello.
+// this process, in the next hello. A conflict without a proof means nothing, since the reporter can complete a
+// handshake of a process that has ended.
 func (h *Host) exchangeCloneProofs(reporter *connection, conflict *p2ppb.IdentityConflict) {
 	own := &p2ppb.CloneProof{Author: h.hello.Incarnation, Rival: conflict.Rival}
 	var signature chain.Signature
 	if proof := conflict.RivalProof; proof.GetRival() == own.Author && proof.GetAuthor() != own.Author &&
 		chain.CopyExact("signature", signature[:], proof.GetSignature()) == nil &&
 		chain.PublicKey(h.id).Verify(h.getCloneSignBytes(proof), signature) {
-		h.cloneProvenAt.Store(new(time.Now()))
+		h.reportIdentityConflict(reporter.ID)
 	}
 	signature = h.Sign(h.getCloneSignBytes(own))
 	own.Signature = signature[:]
@@ -63,28 +65,23 @@ func (h *Host) exchangeCloneProofs(reporter *connection, conflict *p2ppb.Identit
 	reporter.sendControl(&p2ppb.Control{CloneProof: own})
 }
 
-// GetCloneTime returns when another process has last proven that it runs with this node's key, or the zero time if that
-// is not recent. Unlike GetIdentityConflict, no peer can invent it.
-func (h *Host) GetCloneTime() time.Time {
-	if provenAt := h.cloneProvenAt.Load(); provenAt != nil && time.Since(*provenAt) <= conflictReportDuration {
-		return *provenAt
-	}
-	return time.Time{}
-}
-
-func (h *Host) reportIdentityConflict(reporter *connection, conflict *p2ppb.IdentityConflict) {
-	h.exchangeCloneProofs(reporter, conflict)
-	description := fmt.Sprintf("peer %v reports that %v, so only one of them gets its messages: "+
-		"give each node the node key of a home of its own from `haltsafe node init`", reporter.ID, errSharedKey)
+func (h *Host) reportIdentityConflict(reporter ID) {
+	description := fmt.Sprintf("peer %v reports that another running node has the same node key, so only one of them gets "+
+		"its messages: give each node the node key of a home of its own from `haltsafe node init`", reporter)
 	h.identityConflict.Store(&identityConflict{description, time.Now()})
 	h.warnings.Do(func() { h.logger.Error("node key is in use twice", "reason", description) })
 }
 
-// GetIdentityConflict describes a recent report that another process uses this node's key, or returns "".
-func (h *Host) GetIdentityConflict() string {
-	conflict := h.identityConflict.Load()
-	if conflict == nil || time.Since(conflict.reportedAt) > conflictReportDuration {
-		return ""
+func (h *Host) getRecentConflict() identityConflict {
+	if conflict := h.identityConflict.Load(); conflict != nil && time.Since(conflict.provenAt) <= conflictReportDuration {
+		return *conflict
 	}
-	return conflict.description
+	return identityConflict{}
 }
+
+// GetCloneTime returns when another process has last proven that it runs with this node's key, or the zero time if that
+// is not recent. No peer can invent it.
+func (h *Host) GetCloneTime() time.Time { return h.getRecentConflict().provenAt }
+
+// GetIdentityConflict describes that proof, or returns "".
+func (h *Host) GetIdentityConflict() string { return h.getRecentConflict().description }

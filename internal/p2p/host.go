@@ -73,11 +73,10 @@ type Host struct {
 	// isGuarded is set in sentry mode, in which the persistent peers are the node's sentries and its only peers.
 	isGuarded            bool
 	verifiedEndorsements *lru.Cache[string, chain.Address]
-	// identityConflict is the last report that another process uses this node's key.
+	// identityConflict is the last proof that another process uses this node's key.
 	identityConflict atomic.Pointer[identityConflict]
-	// cloneProvenAt is the time of the last proof of that, and cloneProofs has this process's own for each reporter.
-	cloneProvenAt atomic.Pointer[time.Time]
-	cloneProofs   *lru.Cache[ID, *p2ppb.CloneProof]
+	// cloneProofs has this process's own proof for each reporter.
+	cloneProofs *lru.Cache[ID, *p2ppb.CloneProof]
 
 	bookFile        addressBookFile
 	tlsConfig       *tls.Config

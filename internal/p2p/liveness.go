@@ -98,7 +98,7 @@ func (c *connection) handleControl(payload []byte) error {
 			fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
 		c.close(errRefused)
 	case control.IdentityConflict != nil:
-		c.host.reportIdentityConflict(c, control.IdentityConflict)
+		c.host.exchangeCloneProofs(c, control.IdentityConflict)
 	case control.CloneProof != nil:
 		c.cloneProof.Store(control.CloneProof)
 	case control.Ping != 0:
