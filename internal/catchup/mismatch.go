@@ -166,6 +166,9 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	before, entry, err := s.fetchProvenEntry(ctx, height, nil)
 	switch {
 	case err == nil:
+		if err := s.config.Store.SaveStartedBlock(store.StartedBlock{Height: height + 1, IsRecordLost: true}); err != nil {
+			return err
+		}
 		return s.config.Executor.AdoptBlock(ctx, before, entry)
 	case !s.canFetchBlock(ctx, height+1) && s.peers.needsSnapshot(height+1):
 		return s.replacePrunedBlocks(ctx, height+1)
@@ -178,7 +181,7 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 // adoptApplicationState moves the store to checkpoint. An external application may hold the next block uncommitted, and
 // the store has lost its record of that. Catch-up checks that block against its successor. If it has none, as in a
 // halt, it is replayed against proven results. If a peer has the block, but there are none within resultsTimeout, it
-// counts as unfinished.
+// counts as unfinished. In all other cases, collectOutcome stands in for a successor that is late or missing.
 func (s *Syncer) adoptApplicationState(ctx context.Context, checkpoint store.Checkpoint) error {
 	height, deadline := checkpoint.State.Height+1, time.Now().Add(resultsTimeout)
 	mayBeUnfinished := !s.hasBuiltInApplication() && height <= s.config.HaltHeight
@@ -191,13 +194,44 @@ func (s *Syncer) adoptApplicationState(ctx context.Context, checkpoint store.Che
 		}
 		s.client.refreshPeers(ctx)
 	}
-	if mayBeUnfinished && s.canFetchBlock(ctx, height) && !s.canFetchBlock(ctx, height+1) {
+	started := store.StartedBlock{Height: height, IsRecordLost: true}
+	if mayBeUnfinished && s.peers.getMaxHeight() <= height && s.canFetchBlock(ctx, height) {
 		// Most such applications hold nothing, and executing the block twice would make them need a restart.
-		if err := s.config.Store.SaveStartedBlock(store.StartedBlock{Height: height, SeemsRestarted: true}); err != nil {
+		started = store.StartedBlock{Height: height, SeemsRestarted: true}
+	}
+	if !s.hasBuiltInApplication() {
+		if err := s.config.Store.SaveStartedBlock(started); err != nil {
 			return err
 		}
 	}
 	return s.config.Executor.AdoptState(ctx, checkpoint)
+}
+
+// collectOutcome is an execution.OutcomeCollector. It waits for a proof of the state after the block, unless the chain
+// may have been waiting for this node for resultsTimeout.
+func (s *Syncer) collectOutcome(ctx context.Context, height int64) (execution.KnownOutcome, error) {
+	problem := fmt.Sprintf("block %d waits for peers to prove its results, since the application may have executed it "+
+		"before the node lost its data", height)
+	defer s.problem.CompareAndSwap(problem, "")
+	for startTime := time.Now(); s.getHeight() < height; {
+		s.client.refreshPeers(ctx)
+		if after, err := s.obtainCheckpoint(ctx, hasBlock(height+1), height); err == nil || isFatal(err) {
+			return execution.KnownOutcome{ProvenState: after.State}, err
+		}
+		if _, entry, err := s.fetchProvenEntry(ctx, height, nil); err == nil {
+			return execution.KnownOutcome{ProvenState: entry.State}, nil
+		}
+		if !s.hasKey() || !s.config.HasRespondingQuorum() {
+			startTime = time.Now()
+		} else if time.Since(startTime) > resultsTimeout {
+			break
+		}
+		s.setProblem(problem)
+		if err := sleep(ctx, retryInterval); err != nil {
+			return execution.KnownOutcome{}, err
+		}
+	}
+	return execution.KnownOutcome{SumReports: s.reports.sumReports, HasSuccessor: s.peers.getMaxHeight() > height}, nil
 }
 
 // replayProvenEntry stores entry, which the application has not committed, and replays it.

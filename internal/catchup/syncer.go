@@ -142,6 +142,7 @@ func New(config Config) *Syncer {
 	peers := newPeerTable(config.Host.EstimateRoundTrip)
 	syncer := &Syncer{config: config, peers: peers, client: newClient(config.Host, peers), server: newServer(config),
 		fetchTimes: map[int64]time.Time{}}
+	config.Executor.SetOutcomeCollector(syncer.collectOutcome)
 	config.Host.Register(requestChannel, p2p.Limits{
 		Name: "catchup_request", Priority: p2p.PriorityNormal, MaxMessageBytes: maxRequestBytes,
 		MaxQueueBytes: 64 * maxRequestBytes,

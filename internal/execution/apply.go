@@ -48,6 +48,9 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if err := e.collectOutcome(ctx, decision); err != nil {
+		return err
+	}
 	state, err := e.getStateBefore(block.Header.Height)
 	if err != nil {
 		return err

@@ -102,6 +102,7 @@ type Executor struct {
 	powerRange       powerRange
 	extensionAnswers extensionAnswers
 	unfinished       unfinishedBlock
+	collector        OutcomeCollector
 	// versionChecksum is that of the software version in the last Info.
 	versionChecksum uint32
 }

@@ -41,16 +41,42 @@ type Process interface {
 // unfinishedBlock is what an executor knows about the block that an earlier one has started.
 type unfinishedBlock struct {
 	store.StartedBlock
-	// isReleased is set by RepeatUnfinishedBlock, as is KnownOutcome.
+	// isReleased is set by RepeatUnfinishedBlock. That or collectOutcome sets KnownOutcome.
 	isReleased bool
 	KnownOutcome
 }
 
-// KnownOutcome is what other nodes say about the state after an unfinished block. Either field may be nil.
+// KnownOutcome is what other nodes say about the state after an unfinished block. Any field may be zero.
 type KnownOutcome struct {
 	ProvenState *chain.State
 	// SumReports returns the power of the validators that have reported state, and that of those that report another.
 	SumReports func(state *chain.State) (agreeingPower, dissentingPower int64)
+	// HasSuccessor is set if a peer claims a later block, so that the chain does not seem to wait for this node.
+	HasSuccessor bool
+}
+
+// OutcomeCollector waits for what other nodes say about the decided block of height.
+type OutcomeCollector func(ctx context.Context, height int64) (KnownOutcome, error)
+
+// SetOutcomeCollector sets what ApplyBlock calls before a block whose record is lost, unless it has the next header.
+func (e *Executor) SetOutcomeCollector(collect OutcomeCollector) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.collector = collect
+}
+
+// collectOutcome requires mutex, and releases it while it waits.
+func (e *Executor) collectOutcome(ctx context.Context, decision Decision) error {
+	collect, height := e.collector, decision.Block.Header.Height
+	if !e.unfinished.IsRecordLost || e.unfinished.Height != height || decision.NextHeader != nil || collect == nil {
+		return nil
+	}
+	e.mutex.Unlock()
+	known, err := collect(ctx, height)
+	e.mutex.Lock()
+	// Most such applications hold nothing, and executing the block twice would make them need a restart.
+	e.unfinished.KnownOutcome, e.unfinished.SeemsRestarted = known, !known.HasSuccessor
+	return err
 }
 
 // finalizeNewBlock executes a block whose results the store lacks, and returns them with the state after it.
@@ -123,6 +149,9 @@ func (e *Executor) checkUnfinishedBlock(appHeight int64) error {
 	switch e.unfinished.StartedBlock = started; {
 	case started.IsRefused:
 		// Cosmovisor waits for the status that follows a refusal, so the block executes at once, but as a repetition.
+		return nil
+	case started.IsRecordLost:
+		// No node may have the block yet, so this one must vote on it first.
 		return nil
 	case started.SeemsRestarted:
 		return cmp.Or(e.config.Store.SaveStartedBlock(started), ErrUnfinishedBlock)

@@ -27,6 +27,8 @@ type StartedBlock struct {
 	SeemsRestarted bool `json:",omitempty"`
 	// IsRefused is set if the application has answered with an error, possibly after it had executed the transactions.
 	IsRefused bool `json:",omitempty"`
+	// IsRecordLost is set if the store was lost, so that nobody knows whether the application has got the request.
+	IsRecordLost bool `json:",omitempty"`
 	// RejectedFingerprint identifies the results of the last attempt to repeat the block, if they were not committed.
 	RejectedFingerprint []byte `json:",omitempty"`
 	// IsFingerprintUnique means that the executions after that one gave other results, so only a restart reproduces it.

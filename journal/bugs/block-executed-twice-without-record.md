@@ -19,6 +19,6 @@ in some of 100 runs. An ordinary upgrade would then leave an unfinished block.
 **Cost:** An application can get a block that it refuses twice. A node with a deleted `data/` can start up to 3 s later in a halt.
 
 **What remains:** If no peer has the block within 3 s, it executes unchecked. Treating every first block after a deleted `data/` as unfinished would make
-healthy applications need a restart. [A later fix](proxy-restart-in-block.md) covers a block that a peer has, and the restart of a proxy.
+healthy applications need a restart. [A later fix](proxy-restart-in-block.md) covers a block that a peer has, and the restart of a proxy. [Another](late-successor-after-lost-store.md) covers a block that none has.
 
 **Tests:** `TestRecordOnlyConfirmedRefusal` and `TestCheckLastBlockOfHaltAfterLossOfStore`.

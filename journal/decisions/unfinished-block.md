@@ -33,6 +33,7 @@ the next attempt would replace the fingerprint. An interrupted attempt erases th
 
 Catch-up also compares each block with the next header before `Commit`, which covers a deleted `data/`. The last block of a halt has none, so a node whose
 application is ahead of its store waits 3 s for proven results. If a peer has that block, it then counts as unfinished.
+In every other case [the block waits for a proof of its results](../bugs/late-successor-after-lost-store.md) when it is applied.
 
 **Options that failed:**
 

@@ -1,0 +1,22 @@
+# After a deleted `data/`, a block without a successor at hand executed unchecked
+
+**Found by:** a model that read [the earlier fix](block-executed-twice-without-record.md). Both cases were then reproduced with real processes. A node crashes in a block, loses `data/`, and its application keeps the block uncommitted.
+
+| Case | Symptom |
+|---|---|
+| The next block has 1.5 MB, and the link 2 Mbit/s | The application committed 13 rewards in 12 blocks |
+| No store has the block, since every validator crashed in it | `tx_status` said `failed` for a paid transfer |
+
+**Cause:** The node decided once, when it adopted the application's state, that the next header would check the block. Catch-up waits only 4 s for that header, consensus never has it, and a restart forgot the doubt.
+
+**Fix:** Adoption stores `IsRecordLost` for the next height. The node still votes on that block. Unless it has the next header, `ApplyBlock` first waits for a state that a header or over a third of the power proves,
+and commits only that. A validator gives up once a quorum has been reachable for 3 s, and then applies the rules of [an unfinished block](../decisions/unfinished-block.md). If a peer claims a later block, the loss does not count as a restart of the application.
+
+**Rejected:** Counting the block as unfinished. The node then votes only after 3 s, and a follower would serve nothing for the rest of a halt.
+
+**Cost:** In a halt, such a node commits its first block after the others, by 3 s at most if it is a validator. If nobody proves that block and a transaction fails in it, a healthy application needs a restart.
+A peer that falsely claims a later block can cause that restart too.
+
+**What remains:** If no reachable validator has the results after those 3 s, and no transaction fails, a reward can be paid twice. That equals a proxy's restart.
+
+**Tests:** `internal/catchup/lost_record_test.go`, and `test/known/lost_data_in_block.py` for the second case.
