@@ -459,6 +459,7 @@ All entries, by component:
 
 | Bug | Status |
 |---|---|
+| [Quick restarts were reported as "node key is in use twice"](bugs/false-node-key-conflict.md) | fixed |
 | [B95: one connection blocks all handshakes](bugs/095-handshake-semaphore.md) | fixed |
 | [B97: messages are decoded before their counts are checked](bugs/097-element-counts.md) | fixed |
 | [B104: peer-list requests and padded records block transactions and discovery](bugs/104-address-requests.md) | fixed |
@@ -556,6 +557,8 @@ All entries, by component:
 | Bug | Status |
 |---|---|
 | [RPC requests exceeded their memory and starved other work](bugs/rpc-memory-and-time.md) | **partly open** |
+| [Replies to `abci_query` still exceeded their memory](bugs/query-replies-copied.md) | fixed |
+| [A search by hash gave a match below its `first_height`](bugs/match-pruned-during-search.md) | fixed |
 | [A committed transfer was `failed` during a backfill](bugs/069-failed-during-backfill.md) | fixed |
 | [`failed` was given without proof](bugs/070-failed-without-proof.md) | fixed |
 | [Overlapping `tx keygen` commands lost a key](bugs/077-keygen-overwrite.md) | fixed |
@@ -610,6 +613,7 @@ All entries, by component:
 | [Events that differed between nodes kept a chain halted](bugs/disputed-events-block-repair.md) | **partly open** |
 | [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |
 | [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | **partly open** |
+| [After a deleted `data/`, a block without a successor at hand executed unchecked](bugs/late-successor-after-lost-store.md) | fixed |
 | [A proxy's restart passed for the application's](bugs/proxy-restart-in-block.md) | **partly open** |
 | [A second execution committed after an error of FinalizeBlock](bugs/second-execution-after-error.md) | fixed |
 | [A repeated block passed if the application's hash lags](bugs/repetition-with-lagging-hash.md) | fixed |
@@ -733,6 +737,7 @@ All entries, by component:
 | [Three violations in the record of clients without a confirmed cause (open)](bugs/unrepeated-record-violations.md) | **open** |
 | [The upgrade test's set-up fails when 0.1.0 falls behind](bugs/upgrade-test-on-starved-host.md) | **open** |
 | [The test of commands under faults took an old frame for a repaired link](bugs/fault-test-stale-liveness.md) | fixed |
+| [An RPC test changed a state that a pool was reading](bugs/rpc-test-changed-shared-state.md) | fixed |
 | [The test of the first election vote failed once](bugs/election-vote-test-failed-once.md) | **open** |
 | [The signal for a profile ended a process that was starting](bugs/profile-signal-ends-child.md) | fixed |
 | [A stop during the start failed, and nohup had no effect](bugs/stop-signals.md) | fixed |

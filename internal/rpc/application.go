@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// No check starts within checkGracePeriod of a request's deadline. That is for the last check, and for the backup of
 	// what has passed.
 	checkGracePeriod = 500 * time.Millisecond
+	// maxSentQueries bounds the responses that are not charged yet: the ABCI client holds each until the application has
+	// answered a Flush, which can follow every other sent query. The application answers them one at a time anyway.
+	maxSentQueries = 4
 )
 
 var errCheckTimeout = jsonrpc.NewServerError("node is busy checking other transactions; retry or ask another node")
@@ -43,7 +47,7 @@ func (s *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.
 	return &coretypes.ResultABCIInfo{Response: *response}, s.waitForAppliedBlocks(call)
 }
 
-func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*coretypes.ResultABCIQuery, error) {
+func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (json.RawMessage, error) {
 	if params.Height == 0 || int64(params.Height) > s.getLatestHeight() {
 		if err := s.checkCaughtUp(); err != nil {
 			return nil, err
@@ -57,9 +61,11 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 	}
 	// An external application need not state the height of its answer.
 	if response.Height == 0 || response.Height > s.getLatestHeight() {
-		err = s.waitForAppliedBlocks(call)
+		if err := s.waitForAppliedBlocks(call); err != nil {
+			return nil, err
+		}
 	}
-	return &coretypes.ResultABCIQuery{Response: *response}, err
+	return encodeQueryResult(*response)
 }
 
 func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
@@ -126,7 +132,13 @@ func runQuery[Request any, Response interface{ Size() int }](
 		err = query()
 	} else if err = acquireSlot(s.querySlots); err == nil {
 		defer func() { <-s.querySlots }()
-		err = call.WaitInOrder(query)
+		err = call.WaitInOrder(func() error {
+			if err := s.sentQueries.Acquire(call, 1); err != nil {
+				return err
+			}
+			defer s.sentQueries.Release(1)
+			return query()
+		})
 	}
 	return reserved, err
 }

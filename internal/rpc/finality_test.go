@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -124,4 +125,27 @@ func TestIdleClientsDisplaceNeitherHealthCheckNorSubscriber(t *testing.T) {
 	}
 	node.commitEmptyBlocks(1)
 	subscriber.readEvent()
+}
+
+func TestSearchByHashOmitsMatchThatIsPrunedMeanwhile(t *testing.T) {
+	for condition, expectedReply := range map[string]string{
+		"":                    `"total_count":"1","first_height":"3","last_height":"3"`,
+		"+AND+tx.height>%3D2": "height 2 is not available, lowest height is 3",
+	} {
+		node := startTestNode(t, 1)
+		transfers := node.signTransfers(1)
+		node.commitEmptyBlocks(1)
+		node.commitBlock(transfers)
+		node.commitBlock(transfers)
+		blocks := node.server.blocks
+		blocks.interpreter = nil
+		// The first match stays in the cache, and the loading of the second prunes it.
+		blocks.blocks.Add(3, func() (*blockView, error) {
+			view, err := blocks.readBlock(3)
+			return view, errors.Join(err, node.store.Prune(3))
+		})
+		_, body := node.sendRequest(
+			fmt.Sprintf("/tx_search?query=%%22tx.hash='%X'%s%%22", cmttypes.Tx(transfers[0]).Hash(), condition), "")
+		require.Contains(t, body, expectedReply)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
@@ -27,16 +26,14 @@ func (v *blockView) encodeTransactionResults() (json.RawMessage, error) {
 		return json.RawMessage("null"), nil
 	}
 	parts, size := [][]byte{{'['}}, 0
+	var encoded []byte
 	for index := range v.Transactions {
-		encoded, err := cmtjson.Marshal(new(v.getResult(index)))
-		if err != nil {
-			return nil, err
-		}
+		encoded = appendTransactionResult(encoded[:0], v.getResult(index))
 		if size += len(encoded) + 1; size > maxResultsBytes {
 			return nil, fmt.Errorf("the transaction results of block %d exceed one reply; read them in pages of tx_search "+
 				"with tx.height = %[1]d, and the block's own events from page=2 on", v.Header.Height)
 		}
-		parts = append(parts, encoded, []byte{','})
+		parts = append(parts, slices.Clone(encoded), []byte{','})
 	}
 	parts[len(parts)-1] = []byte{']'}
 	return slices.Concat(parts...), nil

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/dashboard"
@@ -41,6 +42,7 @@ type Server struct {
 	// These bound the requests that wait for an external application, so that they leave connections to the others.
 	checkSlots, querySlots chan struct{}
 	longSearchSlots        chan struct{}
+	sentQueries            *semaphore.Weighted
 	publication
 }
 
@@ -64,6 +66,7 @@ func NewServer(config Config, backend Backend) *Server {
 	server.eventBuffers.byHeight = map[int64]*blockEvents{}
 	slotCount := max(1, config.MaxConnections/4)
 	server.checkSlots, server.querySlots = make(chan struct{}, slotCount), make(chan struct{}, slotCount)
+	server.sentQueries = semaphore.NewWeighted(maxSentQueries)
 	server.longSearchSlots = make(chan struct{}, maxLongSearches)
 	server.syncSignal = make(chan struct{}, 1)
 	server.indexer = newEventIndexer(server)

@@ -143,7 +143,11 @@ func (s *Server) searchByHash(
 			}
 		}
 	}
-	return locations, filter.heights.Intersect(search.Range{First: found.firstHeight, Last: found.lastHeight}), err
+	// Blocks may have been pruned during the search.
+	base := s.backend.Store.Base()
+	locations = slices.DeleteFunc(locations, func(location store.Location) bool { return location.Height < base })
+	heights = filter.heights.Intersect(search.Range{First: max(found.firstHeight, base), Last: found.lastHeight})
+	return locations, heights, cmp.Or(err, checkRetained(filter.heights, base))
 }
 
 func (f *eventFilter) listMatches(view *blockView) (locations []store.Location, err error) {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,13 +83,9 @@ func TestEveryWaitOfASubmissionEndsAtItsDeadline(t *testing.T) {
 }
 
 // blockedApplication is an external one that is busy with a block.
-type blockedApplication struct {
-	Application
-	entered chan struct{}
-}
+type blockedApplication struct{ Application }
 
-func (a blockedApplication) Query(ctx context.Context, _ *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	a.entered <- struct{}{}
+func (blockedApplication) Query(ctx context.Context, _ *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -98,25 +96,25 @@ func TestBusyApplicationLeavesWorkersAndConnectionsFree(t *testing.T) {
 	node.commitEmptyBlocks(1)
 	entered := make(chan struct{}, 2*waiterCount+2)
 	node.server.backend.Mempool, node.server.blocks.interpreter = blockedMempool{node.mempool, entered}, nil
-	node.server.backend.Application = blockedApplication{node.server.backend.Application, entered}
-	for _, sendRequest := range []func() (any, error){
-		func() (any, error) { return node.comet.BroadcastTxSync(t.Context(), []byte("a")) },
-		func() (any, error) { return node.comet.ABCIQuery(t.Context(), "", nil) },
+	node.server.backend.Application = blockedApplication{node.server.backend.Application}
+	for _, method := range []struct {
+		waiters     chan struct{}
+		sendRequest func() (any, error)
+	}{
+		{entered, func() (any, error) { return node.comet.BroadcastTxSync(t.Context(), []byte("a")) }},
+		{node.server.querySlots, func() (any, error) { return node.comet.ABCIQuery(t.Context(), "", nil) }},
 	} {
 		failed := make(chan error, waiterCount+1)
 		for index := range waiterCount + 1 {
 			go func() {
-				_, err := sendRequest()
+				_, err := method.sendRequest()
 				failed <- err
 			}()
-			select {
-			case <-entered:
-				require.Less(t, index, waiterCount)
-			case err := <-failed:
-				require.Equal(t, waiterCount, index, err)
-				require.ErrorContains(t, err, "-32000")
-			}
+			require.Eventually(t, func() bool { return len(method.waiters)+len(failed) > index }, time.Minute,
+				time.Millisecond)
 		}
+		require.Len(t, method.waiters, waiterCount)
+		require.ErrorContains(t, <-failed, "-32000")
 		_, err := node.comet.Header(t.Context(), nil)
 		require.NoError(t, err)
 	}
@@ -187,6 +185,37 @@ func TestQueryResponsesAreChargedBeforeTheyWaitForWorker(t *testing.T) {
 	node.sendRequest("/list", "")
 	require.NoError(t, errors.Join(<-results, <-results))
 	require.ErrorContains(t, <-results, "in transit exceed")
+}
+
+func TestLimitQueriesWhoseResponsesAreNotCharged(t *testing.T) {
+	const requestCount = 3 * maxSentQueries
+	node := startTestNode(t, 1)
+	var sentCount atomic.Int64
+	mayAnswer := make(chan struct{})
+	answer := func(context.Context, any) (*abci.ResponseQuery, error) {
+		sentCount.Add(1)
+		<-mayAnswer
+		return &abci.ResponseQuery{}, nil
+	}
+	methods := map[string]jsonrpc.Method{"list": jsonrpc.NewMethod(func(call *jsonrpc.Call, _ noParams) (any, error) {
+		return runQuery(node.server, call, answer, nil)
+	})}
+	node.stopServer()
+	node.server.blocks.interpreter = nil
+	node.server.transport = jsonrpc.NewServer(methods, node.server.config.getTransportLimits(), nil,
+		node.server.backend.Logger)
+	node.startServer()
+	var clients sync.WaitGroup
+	for range requestCount {
+		clients.Go(func() { node.sendRequest("/list", "") })
+	}
+	require.Eventually(t, func() bool {
+		return len(node.server.querySlots) == requestCount && sentCount.Load() >= maxSentQueries
+	}, time.Minute, time.Millisecond)
+	unansweredCount := sentCount.Load()
+	close(mayAnswer)
+	clients.Wait()
+	require.Equal(t, []int64{maxSentQueries, requestCount}, []int64{unansweredCount, sentCount.Load()})
 }
 
 // delayedMempool admits every transaction, and confirms none before it has admitted expectedCount.
