@@ -124,19 +124,20 @@ func (s *Server) submitTransaction(
 	}
 	result = results[0]
 	isNonceUsed := result.Err == nil && s.blocks.classifyCode(result.Response.Code) == fastpath.ClassNonceUsed
+	isRefused := result.Err == nil && !result.Response.IsOK()
 	// An external application may refuse a replay with any code.
-	mayBeReplay := result.Err == nil && !result.Response.IsOK() && s.blocks.interpreter == nil
+	mayBeReplay := isRefused && s.blocks.interpreter == nil
 	isKnown := errors.Is(result.Err, pool.ErrDuplicate) || errors.Is(result.Err, pool.ErrCommitted)
 	if isUnavailable(result.Err) {
 		return result, found, describeUnavailability(result.Err)
 	}
-	if !isNonceUsed && !mayBeReplay && !isKnown {
-		return result, found, result.Err
-	}
-	if isNonceUsed {
+	if isRefused && s.blocks.interpreter != nil && s.blocks.classifyCode(result.Response.Code) != fastpath.ClassInvalid {
 		if err := s.verifyTransaction(transaction); err != nil {
 			return result, found, err
 		}
+	}
+	if !isNonceUsed && !mayBeReplay && !isKnown {
+		return result, found, result.Err
 	}
 	found, err = s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
 	switch {

@@ -130,8 +130,8 @@ func (s *Server) searchBlocks(call *jsonrpc.Call, hash chain.Hash) (searchResult
 	return found, err
 }
 
-// verifyTransaction needs the interpreter. It must precede any conclusion from a used nonce: a damaged copy of a
-// committed transaction has the same nonce and another hash.
+// verifyTransaction needs the interpreter. It must precede any conclusion from the state, which CheckTx reads
+// first: a damaged copy of a committed transaction has another hash, and a used nonce or a sender without funds.
 func (s *Server) verifyTransaction(transaction []byte) error {
 	err := s.blocks.interpreter.VerifyTransaction(transaction)
 	if err == nil || errors.Is(err, fastpath.ErrWrongChain) {

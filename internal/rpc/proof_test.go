@@ -234,3 +234,18 @@ func TestWaitForRecheckHoldsNoWorker(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedBytesThatTheStateRefusesHaveNoStatus(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.editStatus(func(status *Status) { status.IsHalted = true })
+	wallet, transfers := client.New(node.url), node.signTransfers(2)
+	node.commitBlock(transfers[:1])
+	for _, signed := range transfers {
+		for index := range signed {
+			altered := slices.Clone(signed)
+			altered[index] ^= 0x80
+			_, err := wallet.Broadcast(t.Context(), altered)
+			require.ErrorAs(t, err, new(*client.UnknownOutcomeError), "index=%d", index)
+		}
+	}
+}

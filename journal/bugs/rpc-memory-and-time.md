@@ -15,5 +15,9 @@ miss deposits silently. A copy of the reproduction reads the same 2,000 results 
 
 **Cost:** Large queries that do not fit are refused instead of queued: 45 of 200 simultaneous ones of 8 MB were answered.
 
-**What remains:** The 40 scanning clients still overload two threads. The subscriber and the index keep up, but about half of all requests, searches included,
-get the documented "no worker was free", which that reproduction counts as a failure.
+**Later fixes:** [Queries still held uncharged copies](query-replies-copied.md). The 40 scanning clients still overloaded two threads, so that about half of all requests were refused:
+CometBFT's encoder makes 39 allocations for each attribute. `appendTransactionResult` gives the same bytes without reflection, and one run then answered 14,614 scans and 25 searches, and refused none.
+The tests are `TestTransactionResultsNeedNoAllocationPerAttribute` and `FuzzTransactionResultHasEncodingOfCometBFT`.
+
+**What remains:** `block_results` refuses over 95 MiB of transaction results (`TestBlockResultsRefusesLargeTransactionResults`). Besides pages, the only way is to stream one reply
+past the limit, which leaves the decoded block of each slow reader uncharged. That was not built.
