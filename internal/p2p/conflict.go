@@ -66,8 +66,8 @@ func (h *Host) exchangeCloneProofs(reporter *connection, conflict *p2ppb.Identit
 }
 
 func (h *Host) reportIdentityConflict(reporter ID) {
-	description := fmt.Sprintf("peer %v reports that another running node has the same node key, so only one of them gets "+
-		"its messages: give each node the node key of a home of its own from `haltsafe node init`", reporter)
+	description := fmt.Sprintf("peer %v reports that another running node has the same node key, so only one of them "+
+		"gets its messages: give each node the node key of a home of its own from `haltsafe node init`", reporter)
 	h.identityConflict.Store(&identityConflict{description, time.Now()})
 	h.warnings.Do(func() { h.logger.Error("node key is in use twice", "reason", description) })
 }

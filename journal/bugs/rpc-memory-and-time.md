@@ -19,5 +19,5 @@ miss deposits silently. A copy of the reproduction reads the same 2,000 results 
 CometBFT's encoder makes 39 allocations for each attribute. `appendTransactionResult` gives the same bytes without reflection, and one run then answered 14,614 scans and 25 searches, and refused none.
 The tests are `TestTransactionResultsNeedNoAllocationPerAttribute` and `FuzzTransactionResultHasEncodingOfCometBFT`.
 
-**What remains:** `block_results` refuses over 95 MiB of transaction results (`TestBlockResultsRefusesLargeTransactionResults`). Besides pages, the only way is to stream one reply
+**What remains:** `block_results` refuses over 95 MiB of transaction results (`TestOversizedTransactionResultsAreReadWithSearch`). Besides pages, the only way is to stream one reply
 past the limit, which leaves the decoded block of each slow reader uncharged. That was not built.
