@@ -559,6 +559,7 @@ All entries, by component:
 | [RPC requests exceeded their memory and starved other work](bugs/rpc-memory-and-time.md) | **partly open** |
 | [Replies to `abci_query` still exceeded their memory](bugs/query-replies-copied.md) | fixed |
 | [Altered bytes got the status `refused`](bugs/altered-bytes-refused.md) | fixed |
+| [The result of the RPC method `genesis` was read as another chain](bugs/served-genesis-has-other-hash.md) | fixed |
 | [A search by hash gave a match below its `first_height`](bugs/match-pruned-during-search.md) | fixed |
 | [A committed transfer was `failed` during a backfill](bugs/069-failed-during-backfill.md) | fixed |
 | [`failed` was given without proof](bugs/070-failed-without-proof.md) | fixed |

@@ -35,8 +35,9 @@ type document struct {
 	} `json:"consensus"`
 	Validators []validator               `json:"validators"`
 	Params     *cmttypes.ConsensusParams `json:"consensus_params"`
-	// BlockIntervalMs is Haltsafe's only addition. The SDK and CometBFT ignore it.
-	BlockIntervalMs *int64 `json:"block_interval_ms"`
+	// The SDK and CometBFT ignore Haltsafe's additions. Only the RPC method genesis sets GenesisHash.
+	BlockIntervalMs *int64            `json:"block_interval_ms"`
+	GenesisHash     cmtbytes.HexBytes `json:"haltsafe_genesis_hash"`
 }
 
 type validator struct {
@@ -93,7 +94,19 @@ func Decode(text []byte) (*chain.Genesis, error) {
 		}
 		genesis.Validators = append(genesis.Validators, converted)
 	}
-	return genesis, nil
+	return genesis, checkHash(genesis, file.GenesisHash)
+}
+
+func checkHash(genesis *chain.Genesis, expected []byte) error {
+	if len(expected) == 0 {
+		return nil
+	}
+	hash, err := genesis.Hash()
+	if err == nil && !bytes.Equal(hash[:], expected) {
+		err = fmt.Errorf("genesis has hash %v, but haltsafe_genesis_hash is %.32X: the RPC method genesis omits fields; "+
+			"use the node's /genesis.json", hash, expected)
+	}
+	return err
 }
 
 func (v validator) convertToGenesis() (chain.GenesisValidator, error) {

@@ -71,7 +71,16 @@ func encodeCometGenesis(genesis *chain.Genesis) ([]byte, error) {
 			},
 		)
 	}
-	return cmtjson.Marshal(document)
+	hash, err := genesis.Hash()
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := cmtjson.Marshal(document)
+	if err != nil {
+		return nil, err
+	}
+	// This format can omit fields, so cometgenesis.Decode compares the hash.
+	return fmt.Appendf(encoded[:len(encoded)-1], `,"haltsafe_genesis_hash":"%v"}`, hash), nil
 }
 
 func (d *genesisDocuments) getDocument(*jsonrpc.Call, noParams) (json.RawMessage, error) {
