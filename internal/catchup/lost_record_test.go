@@ -120,3 +120,19 @@ func TestRefuseFailedTransactionThatNobodyProvesAfterLossOfStore(t *testing.T) {
 	fixture.connectSource(t, isNeverRefused)
 	require.ErrorIs(t, fixture.node.ApplyBlock(t.Context(), fixture.decision), execution.ErrRepetitionRejected)
 }
+
+func TestFollowerStopsWaitingForProofThatPeersHavePruned(t *testing.T) {
+	t.Parallel()
+	fixture := newLostRecordFixture(t)
+	require.NoError(t, fixture.source.ApplyBlock(t.Context(), fixture.decision))
+	for range 3 {
+		fixture.source.CommitBlock(t)
+	}
+	syncer, _ := connectEditingPeers(t, fixture.node, fixture.source, keepEvents)
+	require.NoError(t, syncer.resolveMismatch(t.Context()))
+	require.NoError(t, fixture.source.Store.Prune(5))
+	ctx, cancel := context.WithTimeout(t.Context(), p2ptest.Timeout)
+	defer cancel()
+	require.ErrorIs(t, fixture.node.ApplyBlock(ctx, fixture.decision), execution.ErrStaleHeight)
+	require.EqualValues(t, 1, fixture.application.Height)
+}

@@ -12,6 +12,8 @@
 **Fix:** Adoption stores `IsRecordLost` for the next height. The node still votes on that block. Unless it has the next header, `ApplyBlock` first waits for a state that a header or over a third of the power proves,
 and commits only that. A validator gives up once a quorum has been reachable for 3 s, and then applies the rules of [an unfinished block](../decisions/unfinished-block.md). If a peer claims a later block, the loss does not count as a restart of the application.
 
+A follower waits on, until peers prune the block and it needs a snapshot. The first version lacked that end.
+
 **Rejected:** Counting the block as unfinished. The node then votes only after 3 s, and a follower would serve nothing for the rest of a halt.
 
 **Cost:** In a halt, such a node commits its first block after the others, by 3 s at most if it is a validator. If nobody proves that block and a transaction fails in it, a healthy application needs a restart.
