@@ -2,7 +2,6 @@ package pool
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +41,10 @@ type checkState struct {
 	checkOrder []*item
 	// checkBudget is the time that the checks of one block can take.
 	meanCheckDuration, checkBudget time.Duration
+	// meanRoundTrip is the duration of a check that is alone in its window, as that of a refused item is.
+	meanRoundTrip time.Duration
+	// windowLimit is the number of checks that the next window may have.
+	windowLimit int
 	// retriedAt is the clock at the last check of those.
 	retriedAt    int64
 	checkTimeout time.Duration
@@ -73,7 +76,7 @@ func (s *streamPool) resetChecks(blockInterval time.Duration) {
 // hasRefusalBudget keeps an origin with a less strict application from using up the time for all checks.
 func (s *streamPool) hasRefusalBudget(failedCount int) bool {
 	return failedCount < minRepeatedRefusalCount ||
-		time.Duration(failedCount)*s.meanCheckDuration < s.checkBudget/refusalBudgetDivisor
+		time.Duration(failedCount)*s.meanRoundTrip < s.checkBudget/refusalBudgetDivisor
 }
 
 // isExcluded reports whether proposals no longer wait for a suspended item, which a skipped block may hold. The
@@ -83,7 +86,7 @@ func (s *streamPool) isExcluded(pending *item) bool {
 		(pending.local.retryAt != 0 || s.getAge(pending) >= sharedBlocks)
 }
 
-// lockForCommit waits for a few calls of CheckTx at most, so neither a large pool nor many clients delay a block.
+// lockForCommit waits for a few windows of checks at most, so neither a large pool nor many clients delay a block.
 func (s *streamPool) lockForCommit() (unlock func()) {
 	s.checkMutex.Lock()
 	return s.checkMutex.Unlock
@@ -112,11 +115,12 @@ func (s *streamPool) lockAfterChecks(ctx context.Context, isForSubmission bool) 
 	return ctx.Err()
 }
 
-// checkNextItem requires checkMutex.
+// checkNextItem also checks the rest of that item's window. It requires checkMutex.
 func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (hasChecked bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, isRetry, isMerged := s.findUncheckedItem(), false, false
+	isFirstPass := next != nil
 	if next == nil && s.hasRefusalBudget(s.failedRetryCount) {
 		next = s.merge.takeNextItem(s.items)
 		if isMerged = next != nil; !isMerged {
@@ -130,47 +134,58 @@ func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (h
 	if next == nil {
 		return false, nil
 	}
-	transaction, kind, height := next.transaction, abcitypes.CheckTxType_New, s.height
-	if next.checkedFor != 0 && next.refusalCount == 0 {
-		kind = abcitypes.CheckTxType_Recheck
+	window, height := new(checkWindow), s.height
+	if window.addItem(next); isFirstPass {
+		s.extendWindow(window)
 	}
-	mayBeReplay := next.checkedFor == 0 && next.local == nil
 	s.mutex.Unlock()
-	// A faulty origin can state a height above that of the transaction's block.
-	if mayBeReplay && errors.Is(s.history.SearchBlocks(next.hash, height+1), ErrCommitted) {
-		if s.mutex.Lock(); !next.isRemoved {
+	responses, duration, err := s.sendWindow(ctx, window, height)
+	s.mutex.Lock()
+	if err != nil {
+		return true, err
+	}
+	if len(responses) == 0 {
+		if !next.isRemoved {
 			s.removeItem(next)
 		}
 		return true, nil
 	}
-	startTime := time.Now()
-	result := callCheckTx(ctx, s.options.Application, transaction, kind)
-	duration := min(time.Since(startTime), minCheckTimeout)
-	s.mutex.Lock()
-	s.meanCheckDuration += (duration - s.meanCheckDuration) / durationSmoothingCount
+	s.recordWindow(len(responses), duration)
 	// A snapshot restore does not wait for checkMutex, and CheckTx may have waited for that restore.
-	if result.Err != nil || s.height != height || next.isRemoved {
-		return true, result.Err
-	}
-	s.merge.hasProgress = s.merge.hasProgress || next.refusalCount > 0 && result.Response.IsOK()
-	if isMerged && result.Response.IsErr() { // Each round would otherwise use up one of the item's prompt retries.
-		s.failedRetryCount++
+	if s.height != height {
 		return true, nil
 	}
-	if isRetry && result.Response.IsOK() {
-		next = s.moveToEnd(next)
-		for _, stream := range next.streams {
-			s.streamItems[stream] = append(s.streamItems[stream], next)
+	for index, response := range responses {
+		if checked := window.items[index]; !checked.isRemoved {
+			s.applyResponse(checked, response, isRetry, isMerged)
+		}
+	}
+	s.findUncheckedItem()
+	return true, nil
+}
+
+func (s *streamPool) applyResponse(checked *item, response *abcitypes.ResponseCheckTx, isRetry, isMerged bool) {
+	s.merge.hasProgress = s.merge.hasProgress || checked.refusalCount > 0 && response.IsOK()
+	if isMerged && response.IsErr() { // Each round would otherwise use up one of the item's prompt retries.
+		s.failedRetryCount++
+		return
+	}
+	if isRetry && response.IsOK() {
+		checked = s.moveToEnd(checked)
+		for _, stream := range checked.streams {
+			s.streamItems[stream] = append(s.streamItems[stream], checked)
 		}
 	} else if isRetry {
 		s.failedRetryCount++
-	} else if result.Response.IsErr() && next.local == nil {
-		s.failedRecheckCount += min(int(next.refusalCount), 1)
-		s.refused = append(s.refused, &refusal{item: next, validCount: s.validCount})
+	} else if response.IsErr() && checked.local == nil {
+		s.failedRecheckCount += min(int(checked.refusalCount), 1)
+		s.refused = append(s.refused, &refusal{item: checked, validCount: s.validCount})
 	}
-	s.applyCheck(next, result.Response)
-	s.findUncheckedItem()
-	return true, nil
+	s.applyCheck(checked, response)
+}
+
+func (s *streamPool) needsNoCheck(pending *item) bool {
+	return pending.isRemoved || pending.isHeld || pending.checkedFor > s.height || s.exceedsLimits(pending)
 }
 
 // findUncheckedItem advances checkedCount.
@@ -180,7 +195,7 @@ func (s *streamPool) findUncheckedItem() *item {
 	}
 	for ; s.checkedCount < len(s.items); s.checkedCount++ {
 		switch next := s.items[s.checkedCount]; {
-		case next.isRemoved || next.isHeld || next.checkedFor > s.height || s.exceedsLimits(next):
+		case s.needsNoCheck(next):
 		case s.isExcluded(next):
 			s.checkOrder = append(s.checkOrder, next)
 		case next.refusalCount > 0 && next.local == nil && !s.hasRefusalBudget(s.failedRecheckCount):

@@ -40,3 +40,12 @@ func TestFloodOfNewRefusedTransactionsDisplacesSubmissions(t *testing.T) {
 	require.Equal(t, blockCount, countAdmittedInFlood(t, blockCount, 200))
 	require.Zero(t, countAdmittedInFlood(t, blockCount, 400), "the issue no longer shows: update the manual")
 }
+
+// This is an expected failure. The application takes 1.5 s for the pool, and each block starts that again.
+func TestBacklogBeyondTheChecksOfABlockDisplacesSubmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := openNode(t, newOptions(slowApplication{new(plainApplication), 3 * time.Millisecond}))
+		node.deliverStream(listOmitted(500, 0)...)
+		require.Equal(t, []int{1, 2, 3}, node.listRefusedHeights(3, time.Second), "the issue no longer shows")
+	})
+}

@@ -11,7 +11,7 @@ Seeds 33000 to 33039 ran on ten successive builds, from `ccf310a7` to `fcf0405d`
 | 33000 | One accepted transfer was lost | Its origin and one other node were killed as it was answered, and both lost their disks. That the other was its holder is likely, but the disks were not kept |
 | 33017, 33021 | The stated exception to the order | [A restored disk](../bugs/order-after-lost-disk.md) |
 | 33005, 33035 | A transaction waited for up to 45 blocks of 400 ms | A backlog from a halt, of which blocks took [only a part](promise-check-on-release.md#the-alarm-about-137-transactions) |
-| 33005, 33031, 33035, 33037 | Two to nine submissions to a healthy node were refused, since its checks took over 2 s | Not confirmed. The cores were saturated, and the last three ran beside a whole run of CI. Three followed a halt or a partition |
+| 33005, 33031, 33035, 33037 | Two to nine submissions to a healthy node were refused, since its checks took over 2 s | [One round trip for each check](../bugs/one-round-trip-for-each-check.md). The cores were saturated, and the last three ran beside a whole run of CI. Three followed a halt or a partition |
 | 33005, 33015 | A node caught up for over 12 s | Catch-up runs at a low priority, so busy cores are the likely cause |
 | 33005 | Two nodes reported a live chain 7.5 s after their last commit | Not examined |
 | 33008, 33011 | Keys missed blocks while their only running site was 400 ms away each way | Those blocks came 50 to 500 ms apart, so the distance is the likely cause |
