@@ -152,7 +152,7 @@ func TestUnreadableRegistryIsNeverOverwritten(t *testing.T) {
 	admin, _ := newAdminWithKey(t)
 	path := admin.home.Join(home.RegistryFile)
 	for content, expected := range map[string]string{
-		`{"version": 4, "keys": []}`: "version 4", `{"version": 2,`: "decode",
+		`{"version": 5, "keys": []}`: "version 5", `{"version": 2,`: "decode",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		_, err := addKey(admin, "demo-2", 2)
