@@ -42,7 +42,28 @@ A third replica that returns just as the others leave may still cause such chang
 On real processes and busy cores, each of seven runs of `stock_split_slot.py` that split the slot went on, about 14 s later than a run without a split. Ten of those seconds are the detection of the halt.
 `TestRenewalSimulation` clones, restarts and partitions replicas in a halt. It and the other simulations of the lease found no double signature in 250 further seeds.
 
-The renewal itself has no model in `spec/`. Only the boundary has.
+The renewal itself has no model in `spec/`. Only the boundary has. Two kinds of tests run the production replica instead, and found no error in it:
+
+- `TestInterruptedRenewalSimulation` adds precommits, locks, nodes that lose their data, restored logs, clones, and a fault within six frames of an offer. 2,000 seeds made 2,292 renewals, with no double signature and no broken lock.
+- That simulation detected only the removal of the first condition in 120 seeds, so each other rule has a schedule in `renewal_schedules_test.go`.
+
+`test/mutation` removes each rule, and requires a double signature:
+
+| Removed rule | Test |
+|---|---|
+| Each process was the last at its index | `TestInterruptedRenewalSimulation` |
+| One epoch only | `TestLeaseHasOneHeir` |
+| Never after a retirement | `TestRetiredProcessesRenewNoLease` |
+| Three complete logs after a silence | `TestRevertedProcessRenewsNoLeaseBesideLostLog`, which loads a snapshot of a replica's memory |
+| The boundary | `TestRenewalPassesVotesAndLockToSilentReplica` |
+
+The simulation loads no memory snapshots. The remaining checks of `RenewLease` repeat those of a resume, or exclude another former epoch. Only `TestRenewalConditions` fails without them.
+
+## An interrupted renewal
+
+A process that leaves the epoch of its reservation has spent it, and the key then needs a resume (the expected failure `TestInterruptedRenewalLosesLease`).
+We tried to let it offer the lease again. That signs a slot twice in `TestLeaseHasOneHeir`: its peer has adopted the lease unnoticed, and the third survivor makes a second heir.
+An offer that names its partner for good might be safe. It would change the lease's message, and was not built.
 
 ## Cost
 

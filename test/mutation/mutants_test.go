@@ -6,6 +6,7 @@ const (
 	simulator   = "testnet/simulator"
 	replication = "signer/replication"
 	safety      = "signer/safety"
+	lease       = safety + "/lease"
 
 	doubleSignature = ": double signature: "
 	twoSigners      = ": two signers: "
@@ -274,5 +275,28 @@ var mutants = []mutant{
 		simulator,
 		"QuickSeeds",
 		missedBlock,
+	},
+	{"a displaced process renews the lease", []edit{{
+		lease + "/renewal.go",
+		"own.Members[index] == other.Members[index] && other.Members[ownIndex] == own.Members[ownIndex]", "true",
+	}}, lease, "InterruptedRenewalSimulation", conflictingRelease},
+	{
+		"a process offers its lease to several epochs",
+		[]edit{{lease + "/renewal.go", "h.renewal.reservedFor == 0 && h.replica.HasMajority", "h.replica.HasMajority"}},
+		lease, "LeaseHasOneHeir", conflictingRelease,
+	},
+	{
+		"a retired process renews the lease", []edit{{lease + "/renewal.go", "h.replica.IsRetired || next", "next"}},
+		lease, "RetiredProcessesRenewNoLease", conflictingRelease,
+	},
+	{
+		"a silent process renews the lease beside a lost log",
+		[]edit{{lease + "/renewal.go", "(!mayBeReverted ||", "(true || mayBeReverted ||"}},
+		lease, "RevertedProcessRenewsNoLease", conflictingRelease,
+	},
+	{
+		"a renewal has no boundary",
+		[]edit{{lease + "/renewal.go", "Boundary: boundary}", "Boundary: Boundary{ShownLock: boundary.ShownLock}}"}},
+		lease, "RenewalPassesVotesAndLock", conflictingRelease,
 	},
 }
