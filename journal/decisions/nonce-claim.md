@@ -83,3 +83,16 @@ quick tests. Direct tests of each rule leave nine, which change no result. `Test
 
 **A wrong bound.** The first manual promised a lease within 35 blocks, from 40 consecutive heights. Seed 1097 of `TestSimulation` needed more, because heights for nil and for
 tagged claims can follow each other. Over 200,000 starting heights, the slow case takes 29 to 34 blocks in 94%, and at most 42.
+
+## Imports on real processes
+
+A test had seen 53 to 72 missed blocks after imports, where the manual said at most 38. We imported a key file into three replicas, on CometBFT 0.38.27 with blocks of 0.5 or 1 s, and kept the node down for 0 to 31 further blocks.
+
+| The key's node | Caught up after | Runs | Missed blocks |
+|---|---|---|---|
+| Gets each block in time | 7 to 10 blocks | 4 | 12, 12, 26, 26 |
+| The same | 20 to 37 blocks | 4 | 34, 40, 51, 55: 14 to 19 after it had caught up |
+| Races one validator with 99.9% of the power, and so precommits nil at many heights | 1 to 40 blocks | 20 | 25 to 137, with a median of 52 |
+
+The code follows its rules, and the manual had omitted two conditions. The node's downtime counts. And a nonce claim must be for nil exactly if the vote before it was, so a node that alternates between the two often loses it.
+That rule guards against a forgotten copy on 0.2.0, so it stays.
