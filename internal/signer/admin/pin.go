@@ -74,6 +74,9 @@ func (c *change) planPin(records chainRecords, root proof.TrustRoot, options Pin
 		}
 		if unconfirmedErr != nil {
 			err = cmp.Or(err, records.checkResetIsComplete(root.GenesisHash))
+		} else if root.Height < existing.Height && root.Height <= max(1, options.InitialHeight) {
+			// A repeated pin of the genesis file must not take a later root out of the homes and their backups.
+			pinned.TrustRoot = existing.TrustRoot
 		}
 	case records.isRetainedGenesis(root.GenesisHash):
 	default:

@@ -70,3 +70,18 @@ func TestCorrectionNeedsRecordsThatWouldShowBlock(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedPinOfGenesisKeepsLaterRoot(t *testing.T) {
+	contents := (&registry.Registry{}).NewChange()
+	later := registry.TrustRoot{Revision: 1, TrustRoot: proof.TrustRoot{GenesisHash: chain.Hash{1}, Height: 50}}
+	contents.TrustRoots[testChainID] = later
+	pinHeight := func(height int64, options PinOptions) registry.TrustRoot {
+		next, root := &change{Registry: contents.NewChange()}, proof.TrustRoot{GenesisHash: chain.Hash{1}, Height: height}
+		require.NoError(t, next.planPin(chainRecords{contents: contents, chainID: testChainID}, root, options))
+		merged, _ := contents.Merge(next.Registry)
+		return merged.TrustRoots[testChainID]
+	}
+	require.Equal(t, later, pinHeight(1, PinOptions{}))
+	require.Equal(t, later, pinHeight(9, PinOptions{InitialHeight: 9}))
+	require.EqualValues(t, 40, pinHeight(40, PinOptions{}).Height, "a header replaces any root")
+}
