@@ -23,7 +23,7 @@ func (a *Admin) CreateAdministratorHome(ctx context.Context, name, path string) 
 	return a.createStaffHome(ctx, pki.Subject{Role: pki.RoleAdmin, Name: name}, path)
 }
 
-// createStaffHome changes nothing if path already is a valid home of subject.
+// createStaffHome keeps a valid home of subject at path, and only updates an observer's addresses of the replicas.
 func (a *Admin) createStaffHome(ctx context.Context, subject pki.Subject, path string) error {
 	var created *home.Home
 	err := a.registerCertificates(ctx, func(current *registry.Registry, next *change) (err error) {
@@ -51,7 +51,14 @@ func (a *Admin) createStaffHome(ctx context.Context, subject pki.Subject, path s
 	if err != nil {
 		return err
 	}
-	return created.Complete()
+	if err := created.Complete(); err != nil || subject.Role != pki.RoleObserver {
+		return err
+	}
+	observerHome, err := home.Open(path, nil)
+	if err != nil {
+		return err
+	}
+	return storeMembers(observerHome, a.GetRegistry())
 }
 
 // isHomeOf reports whether path has a registered, unrevoked certificate of subject's role and name.

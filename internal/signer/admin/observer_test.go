@@ -32,6 +32,22 @@ func TestObserverWithUnwritableHomeSeesLaterKeys(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestObserverStoresAddressOfReplacedReplica(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	running := c.createObserver("running")
+	c.createObserver("idle")
+	c.stopReplicas("w")
+	spec := ReplicaSpec{Name: "w", Address: c.allocateAddress("w")}
+	require.NoError(t, c.admin.ReplaceReplica(t.Context(), spec, c.join("new-w")))
+
+	running.GetStatus(t.Context())
+	c.createObserver("idle")
+	for _, name := range []string{"running", "idle"} {
+		require.Equal(t, spec.Address, c.readRegistry(name).Cluster.Members[2].Address, name)
+	}
+}
+
 func TestObserverReadsNoRPCPassword(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)

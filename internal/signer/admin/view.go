@@ -33,8 +33,8 @@ func (a *Admin) exchangeWithoutStoring(
 	return response, received, nil
 }
 
-// readReplica returns the status of the replica at index, and writes nothing to the home. A read-only Admin learns
-// the replica's registry.
+// readReplica returns the status of the replica at index, and writes nothing to the home, except an observer's
+// addresses of the replicas. A read-only Admin learns the replica's registry.
 func (a *Admin) readReplica(ctx context.Context, index int, selection keySelection) (control.Response, error) {
 	response, received, err := a.exchangeWithoutStoring(ctx, index, a.GetRegistry(), selection)
 	if received != nil && a.options.IsReadOnly {
@@ -42,8 +42,21 @@ func (a *Admin) readReplica(ctx context.Context, index int, selection keySelecti
 		defer a.viewMutex.Unlock()
 		merged, _ := a.GetRegistry().Merge(received)
 		a.view.Store(merged)
+		if a.home.GetCredential().Subject.Role == pki.RoleObserver {
+			// An observer's home may be read-only. It then keeps its first addresses.
+			_ = storeMembers(a.home, merged)
+		}
 	}
 	return response, err
+}
+
+// storeMembers gives observerHome the replicas' addresses in contents, if those are later.
+func storeMembers(observerHome *home.Home, contents *registry.Registry) error {
+	if observerHome.GetRegistry().Contains(contents.NewChange()) {
+		return nil
+	}
+	_, err := observerHome.Merge(home.Update{Registry: contents.NewChange()})
+	return err
 }
 
 // newReader returns a read-only Admin of the same home.
@@ -85,7 +98,7 @@ func (a *Admin) Synchronize(ctx context.Context) error {
 	}
 }
 
-// HasOnlyInitialRegistry reports whether this is an observer's home, which stores no later registry, and no replica has
+// HasOnlyInitialRegistry reports whether this is an observer's home, which stores no later keys, and no replica has
 // answered.
 func (a *Admin) HasOnlyInitialRegistry() bool {
 	return a.home.GetCredential().Subject.Role == pki.RoleObserver && a.view.Load() == nil
