@@ -160,6 +160,7 @@ All entries, by component:
 | [A recovery trusted the former height of a postponed reset](bugs/standby-misses-postponed-reset.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
 | [A wrong pin with `--stop-signing` could not be undone](bugs/wrong-pin-with-stop-signing.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
 | [A restored migration's target stayed suspended](bugs/restored-target-counts-as-source.md) | open |
+| [A launch without a block can already have votes](limits/launch-after-lost-votes.md) | current |
 
 ## Signer: commands, status and audit
 
@@ -255,6 +256,9 @@ All entries, by component:
 | [A replica of 2c8fdea learned no revocation from upgraded peers](bugs/upgrade-loses-revocation.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
 | [A replica from before a rotation looked unreachable](bugs/outdated-replica-looks-unreachable.md) | fixed |
 | [The journal listed signed blocks as missed](bugs/signed-blocks-listed-as-missed.md) | fixed |
+| [A repeated pin of the genesis lowered the trust root](bugs/repeated-pin-lowers-root.md) | fixed |
+| [The audit record kept the token of a `wss://` URL](bugs/audit-keeps-websocket-token.md) | fixed |
+| [An observer lost a cluster whose replicas had all moved](bugs/observer-loses-replaced-replicas.md) | fixed |
 
 ## Signer: CometBFT keys
 

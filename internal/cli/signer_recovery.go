@@ -97,10 +97,10 @@ func newSignerConfirmLaunchCommand() *cobra.Command {
 	var genesisSource string
 	command := &cobra.Command{
 		Use:   "confirm-launch [KEY...]",
-		Short: "State that a chain has never had a block",
-		Long: "Lets imported or reused keys start a new chain. Run it only at the launch, and only if the keys have\n" +
-			"signed nothing for that chain elsewhere: for a chain that has blocks, it can cause a fork. Repeat it if the\n" +
-			"replicas restart before they first sign.",
+		Short: "State that a chain has never had a block, or a vote of these keys",
+		Long: "Lets imported, reused or restored keys start a new chain. Run it only at the launch, and only if the keys\n" +
+			"have signed nothing for that chain, not even in a launch that failed. Otherwise they sign twice, and a chain\n" +
+			"that has blocks can fork. Repeat it if the replicas restart before they first sign.",
 		Example: "  haltsafe signer confirm-launch --home cluster/admin --genesis genesis.json",
 	}
 	setAdminAction(command, func(cluster *admin.Admin, names []string) error {

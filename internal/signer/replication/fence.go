@@ -251,7 +251,8 @@ func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *pr
 		}
 		if key.getShownHeight() <= firstHeight && key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group) {
 			fence.Remedy += "; if the chain has blocks, connect the node to its peers; " +
-				"only if it has never had one, run `signer confirm-launch`"
+				"only if it has never had one, and the key has not voted in an earlier attempt to launch it, " +
+				"run `signer confirm-launch`; after such a vote, launch with a new chain ID"
 		}
 	}
 	if len(r.peers) > 0 {
