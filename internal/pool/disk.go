@@ -26,6 +26,7 @@ func (l *ledger) loadItems() error {
 	for _, record := range records {
 		loaded := l.addItem(record.Transaction, sha256.Sum256(record.Transaction))
 		loaded.acceptedHeight = record.Height
+		l.recentDrops.Remove(loaded.hash)
 		l.markLocal(loaded, &localRecord{logKey: record.Key, checkedHeight: record.Height, wasSuspended: true})
 	}
 	return err
@@ -112,6 +113,7 @@ func (l *ledger) advanceLog(isCurrent bool) {
 			l.options.Logger.Warn("cannot save pending transactions", "error", err)
 		}
 		l.log.StartCommit()
+		l.dropRecords.StartCommit()
 	}
 }
 

@@ -7,18 +7,27 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/stream/streamlog"
 )
 
 const maxRememberedDrops = 100_000
 
 type dropLog struct {
-	recentDrops                *simplelru.LRU[chain.Hash, Drop]
+	// Each removal from recentDrops also removes the record from dropRecords.
+	recentDrops                *simplelru.LRU[chain.Hash, savedDrop]
+	dropRecords                *streamlog.Log
 	dropCounts, unloggedCounts map[DropReason]uint64
 }
 
-func newDropLog() dropLog {
-	recent, _ := simplelru.NewLRU[chain.Hash, Drop](maxRememberedDrops, nil) // It fails only for a size below 1.
-	return dropLog{recentDrops: recent, dropCounts: map[DropReason]uint64{}, unloggedCounts: map[DropReason]uint64{}}
+func newDropLog(records *streamlog.Log) dropLog {
+	// NewLRU fails only for a size below 1.
+	recent, _ := simplelru.NewLRU(maxRememberedDrops, func(_ chain.Hash, removed savedDrop) {
+		records.Remove(removed.logKey)
+	})
+	return dropLog{
+		recentDrops: recent, dropRecords: records,
+		dropCounts: map[DropReason]uint64{}, unloggedCounts: map[DropReason]uint64{},
+	}
 }
 
 func describeCode(code uint32, log string) string { return fmt.Sprintf("code %d: %.200s", code, log) }
@@ -26,7 +35,7 @@ func describeCode(code uint32, log string) string { return fmt.Sprintf("code %d:
 // recordDrop counts a local item once. The origin of any other answers for it.
 func (l *ledger) recordDrop(dropped *item, reason DropReason, detail string) {
 	if dropped.local != nil && dropped.local.retryAt == 0 {
-		l.recentDrops.Add(dropped.hash, Drop{Reason: reason, Detail: detail, Height: l.height})
+		l.saveDrop(dropped.hash, Drop{Reason: reason, Detail: detail, Height: l.height})
 		l.dropCounts[reason]++
 		l.unloggedCounts[reason]++
 	}
@@ -48,7 +57,7 @@ func (l *ledger) getStatus(hash chain.Hash) (status Status) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if drop, isDropped := l.recentDrops.Peek(hash); isDropped {
-		status.Drop = &drop
+		status.Drop = &drop.Drop
 	} else if pending := l.byHash.findItem(hash); pending != nil && pending.local != nil && pending.local.retryAt == 0 {
 		status.Transaction = pending.transaction
 	}

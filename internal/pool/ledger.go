@@ -130,7 +130,9 @@ type ledger struct {
 }
 
 func newLedger(options Options, link *laneLink) *ledger {
-	l := &ledger{options: options, link: link, byHash: newItemIndex(), dropLog: newDropLog()}
+	l := &ledger{options: options, link: link, byHash: newItemIndex()}
+	dropPath := options.FS.PathJoin(options.DataDirectory, dropDirectoryName)
+	l.dropLog = newDropLog(streamlog.New(options.FS, dropPath, &l.mutex))
 	l.overflowHeights, l.streamItems = map[uint64]int64{}, map[uint64][]*item{}
 	l.log = streamlog.New(options.FS, options.FS.PathJoin(options.DataDirectory, LogDirectoryName), &l.mutex)
 	return l

@@ -152,6 +152,9 @@ func Open(options Options, network Network) (_ *Pool, err error) {
 	if link.service = network.NewLanes(link); network.NewBackups != nil {
 		link.backups = network.NewBackups(link)
 	}
+	if err = p.ledger.loadDrops(); err != nil {
+		return nil, err
+	}
 	if err = p.ledger.loadItems(); err != nil {
 		return nil, err
 	}

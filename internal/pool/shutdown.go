@@ -29,10 +29,14 @@ func (p *Pool) HandOver(ctx context.Context) {
 	p.policy.receiveDeliveries()
 	p.ledger.mutex.Lock()
 	commit, count := p.ledger.log.StartCommit(), p.ledger.localUsage.count
+	dropCommit := p.ledger.dropRecords.StartCommit()
 	p.ledger.mutex.Unlock()
 	logger := p.ledger.options.Logger
 	if err := errors.Join(commit.Wait(context.Background()), p.ledger.savePeerItems()); err != nil {
 		logger.Warn("pending transactions may be lost", "error", err)
+	}
+	if err := dropCommit.Wait(context.Background()); err != nil {
+		logger.Warn("reports of dropped transactions may be lost", "error", err)
 	}
 	if count == 0 {
 		return
@@ -45,7 +49,9 @@ func (p *Pool) HandOver(ctx context.Context) {
 }
 
 // Close releases the logs. It follows HandOver and the end of Run.
-func (p *Pool) Close() error { return errors.Join(p.ledger.log.Close(), p.backups.log.Close()) }
+func (p *Pool) Close() error {
+	return errors.Join(p.ledger.log.Close(), p.ledger.dropRecords.Close(), p.backups.log.Close())
+}
 
 func (l *ledger) getPeerLogPath() string {
 	return l.options.FS.PathJoin(l.options.DataDirectory, peerLogDirectoryName)
