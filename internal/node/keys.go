@@ -26,6 +26,9 @@ type ownKey struct {
 
 // openSigner succeeds without a credential: the node then only follows the chain.
 func (n *node) openSigner() (err error) {
+	if n.launchSignatures, err = n.store.LoadLaunchSignatures(); err != nil {
+		return err
+	}
 	n.signer, err = client.NewMultiplexer(n.home, n.env, client.MultiplexerOptions{
 		Standby: n.config.Standby, ChainID: n.genesis.ChainID, MaxKeyCount: maxKeyCount,
 		GetNodeCloneTime: func() time.Time { return n.host.GetCloneTime() },
@@ -34,6 +37,7 @@ func (n *node) openSigner() (err error) {
 	})
 	if err == nil {
 		n.setKeys(n.signer.ListKeys())
+		n.observeLaunchSignatures()
 	}
 	return err
 }

@@ -85,7 +85,12 @@ func (n *node) observeOwnVotes(group *chain.VoteGroup) {
 
 func (n *node) handleSignerOutput(output client.Output) {
 	if output.HaveKeysChanged {
+		n.observeLaunchSignatures()
 		n.reloadKeys()
+	}
+	if err := n.saveLaunchSignatures(output); err != nil {
+		n.runLocked(func() { n.startTask(func() error { return err }) })
+		return
 	}
 	for _, recovery := range output.Recovery {
 		if n.hooks.EditRecovery != nil {
