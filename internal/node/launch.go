@@ -36,7 +36,7 @@ func (n *node) saveLaunchSignatures(output client.Output) error {
 		}
 	}
 	for _, record := range output.Records {
-		for _, signed := range record.Record.Issued {
+		for _, signed := range record.Issued {
 			addSignature(record.Key, signed)
 		}
 	}

@@ -7,10 +7,14 @@ Each key then signed a prevote of a used round again.
 
 **Cause:** The statement makes a restored record count as complete, which needs two facts: no block, and no vote of the key. The status and the runbook asked only for the first.
 
-**What was avoidable:** The status, the help and the runbook now ask for both, and advise a new chain ID otherwise.
+**What was avoidable:** The status, the help and the runbook now ask for both, and advise a new chain ID otherwise. A node that kept running already refuted the statement: its challenges carry the key's highest
+signature, and a majority below that stays restored. The tester's nodes restarted, and forgot it. A node now syncs each key's highest signature of the first height to `blocks/launch-signatures` before it sends it,
+and shows it again after a restart. The tester's case then stays fenced, and the status names the lost signature and the remedy. `confirm-launch` itself still succeeds, since only the next attestation finds the gap.
 
-**Why no refusal can cover it:** The homes are the same backups as at a first launch from backups, which must work. A node stores no vote, since the signer is its write-ahead log.
-Where a running node or another operator's signer remembers the rounds, the halt proof already closes them. Here none does.
+A separate refusal in the node was not needed, and would have to repeat the signer's rules for migrations and lagging replicas. The cost is one durable write for each step of the first height.
+
+**Why no refusal can cover the rest:** If the nodes lose `data/` too, all homes equal those of a first launch from backups, which must work. A new node that attests before the old one returns is the same case.
+Where another operator's signer remembers the rounds, the halt proof already closes them.
 
 | Option | Result |
 |---|---|
@@ -20,4 +24,4 @@ Where a running node or another operator's signer remembers the rounds, the halt
 
 These options are reasoned, and were not built.
 
-**Test:** the expected failure `test/known/launch_after_lost_votes.py`.
+**Tests:** `test/known/launch_refuted_by_nodes.py`, `TestKeepHighestSignatureOfFirstHeight`, and the expected failure `test/known/launch_after_lost_votes.py`.

@@ -249,7 +249,12 @@ func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *pr
 		if highest := key.chain.highest; highest != nil && highest.Commit() == nil {
 			firstHeight = highest.Number()
 		}
-		if key.getShownHeight() <= firstHeight && key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group) {
+		switch missing := key.GetMissingSignature(); {
+		case key.getShownHeight() > firstHeight:
+		case missing.Height == firstHeight:
+			fence.Remedy += fmt.Sprintf("; the logs lack the key's signature at %v in an earlier attempt to launch this "+
+				"chain: return to the original logs, or launch with a new chain ID", missing)
+		case key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group):
 			fence.Remedy += "; if the chain has blocks, connect the node to its peers; " +
 				"only if it has never had one, and the key has not voted in an earlier attempt to launch it, " +
 				"run `signer confirm-launch`; after such a vote, launch with a new chain ID"

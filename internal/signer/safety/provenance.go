@@ -130,6 +130,9 @@ func (e MarkRaised) apply(k *KeyState) error {
 
 func (k *KeyState) isMissingSignature() bool { return k.missing != chain.Position{} }
 
+// GetMissingSignature returns the position of a signature that a majority has lost, or zero.
+func (k *KeyState) GetMissingSignature() chain.Position { return k.missing }
+
 // noteMissing records that a majority lacked a signature at position, unless this record covers it.
 func (k *KeyState) noteMissing(position chain.Position) {
 	if position.Compare(k.GetHighWaterMark()) > 0 && position.Compare(k.missing) > 0 {
