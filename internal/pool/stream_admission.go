@@ -105,6 +105,7 @@ func (s *streamPool) admitTransaction(ctx context.Context, transaction []byte, a
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.height != height {
+		s.endProposal()
 		return Result{Err: errSuspended}
 	}
 	if result.Response.GasWanted > s.maxBlockGas {

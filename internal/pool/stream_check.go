@@ -151,13 +151,12 @@ func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (h
 		return true, nil
 	}
 	s.recordWindow(len(responses), duration)
-	// A snapshot restore does not wait for checkMutex, and CheckTx may have waited for that restore.
-	if s.height != height {
-		return true, nil
-	}
 	for index, response := range responses {
-		if checked := window.items[index]; !checked.isRemoved {
+		// Neither a snapshot restore, for which CheckTx may have waited, nor a delivery waits for checkMutex.
+		if checked := window.items[index]; s.height == height && !checked.isRemoved {
 			s.applyResponse(checked, response, isRetry, isMerged)
+		} else if response.IsOK() {
+			s.endProposal()
 		}
 	}
 	s.findUncheckedItem()

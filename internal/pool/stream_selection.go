@@ -60,10 +60,10 @@ func (s *streamPool) reapItems(maxBytes int) (transactions [][]byte, hashes []ch
 		if s.isAwaited(next) {
 			break
 		}
-		if index++; next.isRemoved || next.checkedFor <= height { // It has committed, or was excluded.
+		if index++; next.checkedFor <= height { // It was excluded.
 			continue
 		}
-		if maxGas -= next.gas; maxGas < 0 || next.isHeld || !tips.Includes(next.firstBatch) {
+		if maxGas -= next.gas; maxGas < 0 || next.isRemoved || next.isHeld || !tips.Includes(next.firstBatch) {
 			break
 		}
 		maxBytes -= next.getBlockBytes()

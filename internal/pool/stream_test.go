@@ -346,6 +346,7 @@ func TestCheckThatOverlapsASnapshotRestoreAdmitsNothing(t *testing.T) {
 	node = openNode(t, newOptions(hookedApplication(func() { node.SkipTo(newState(node.state.Load().Height + 40)) })))
 	require.ErrorIs(t, node.submitText("submitted").Err, ErrBusy)
 	node.deliverTexts(1, "delivered")
+	node.policy.processItems(t.Context(), true)
 	node.requireReap()
 	require.Empty(t, node.List(10))
 }
