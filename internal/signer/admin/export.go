@@ -241,6 +241,11 @@ func (e *exportAttempt) readExports(ctx context.Context) (map[protocol.KeyID]*re
 		if len(statuses) < len(all) || slices.ContainsFunc(statuses, isSuperseded) {
 			return nil, fmt.Errorf("a replica has restarted, or another command has changed key %q", key.Name)
 		}
+		if isMigration := !e.destination.Cluster.ID.IsZero(); isMigration && e.transfers == nil && wouldLoseLease(statuses) {
+			return nil, fmt.Errorf("key %q would lose its lease, because a replica of cluster %q is cut off from its peers, "+
+				"so no key was retired: restore the links that `haltsafe signer status` names, and repeat the command",
+				key.Name, e.GetRegistry().Cluster.Name)
+		}
 		var err error
 		if exports[key.ID()], err = e.planExport(e.GetRegistry().Keys[key.ID()], statuses); err != nil {
 			return nil, err

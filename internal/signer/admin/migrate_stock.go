@@ -47,6 +47,7 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	if _, err := planAttachments(target.GetRegistry(), source.GetRegistry(), keys); err != nil {
 		return err
 	}
+	source.waitForKeys(ctx, keys, func(statuses []*protocol.KeyStatus) bool { return !wouldLoseLease(statuses) })
 	exports, err := source.exportKeys(ctx, keys, target.GetRegistry(), 0)
 	if err != nil {
 		return err
@@ -60,6 +61,22 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 		return err
 	}
 	return source.publishChange(ctx, planDelivery(source.GetRegistry(), keys, destination))
+}
+
+// wouldLoseLease reports whether the key can sign under a lease that lease.CombineLeaseReleases would not
+// pass on. A replica that hears no member counts too, because its peers may evict it before the retirement.
+func wouldLoseLease(statuses []*protocol.KeyStatus) bool {
+	hasMajority := func(status *protocol.KeyStatus) bool {
+		return protocol.IsMajority(status.LiveMembers, status.Replica.Count)
+	}
+	hasLease := func(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent && hasMajority(status) }
+	if !slices.ContainsFunc(statuses, hasLease) || slices.ContainsFunc(statuses, isRetired) {
+		return false
+	}
+	return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		return !hasMajority(status) || status.Lease.Epoch != statuses[0].Lease.Epoch ||
+			status.GetGroup(0).Incarnations != statuses[0].GetGroup(0).Incarnations
+	})
 }
 
 // withdrawExports deletes the exports that no other cluster has received, and returns an error with the remedies. The

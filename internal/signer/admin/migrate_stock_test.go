@@ -35,6 +35,30 @@ func TestLogsStayCompleteOnlyIfNoExportWasSent(t *testing.T) {
 	}
 }
 
+func TestMigrationKeepsKeyWhoseLeaseCannotMove(t *testing.T) {
+	t.Parallel()
+	source, target := startTestCluster(t), startTestCluster(t)
+	keys := []registry.Key{source.generateKey("moved")}
+	source.waitUntilJoined(keys[0])
+	_, err := PrepareMigration(t.Context(), source.admin, target.admin, MigrateOptions{Keys: []string{"moved"}})
+	require.NoError(t, err)
+	// The witness gets no peer proof.
+	source.cutLinks("w", "a")
+	source.stopReplicas("w")
+	source.startReplica("w", source.join("w"))
+	source.waitUntil("every replica answers", func() bool { return source.probeReplicas().joinErrors() == nil })
+	_, err = source.admin.exportKeys(t.Context(), keys, target.admin.GetRegistry(), 0)
+	require.ErrorContains(t, err, "would lose its lease")
+	require.False(t, slices.ContainsFunc(source.admin.readStatuses(t.Context(), keys...)[keys[0].ID()], isRetired))
+
+	source.restoreLinks()
+	require.NoError(t, deliverStockKeys(t.Context(), source.admin, target.admin, keys))
+	target.waitUntil("the target has the lease", func() bool {
+		statuses := target.admin.readStatuses(t.Context(), keys...)[keys[0].ID()]
+		return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent })
+	})
+}
+
 func TestUnusedKeyMigratesAfterRestart(t *testing.T) {
 	t.Parallel()
 	source, target := startTestCluster(t), startTestCluster(t)
