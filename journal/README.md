@@ -259,6 +259,7 @@ All entries, by component:
 | [A repeated pin of the genesis lowered the trust root](bugs/repeated-pin-lowers-root.md) | fixed |
 | [The audit record kept the token of a `wss://` URL](bugs/audit-keeps-websocket-token.md) | fixed |
 | [An observer lost a cluster whose replicas had all moved](bugs/observer-loses-replaced-replicas.md) | fixed |
+| [Alerts have the wrong severity after a rotation and at a stop height](bugs/alerts-for-keys-without-duty.md) | open |
 
 ## Signer: CometBFT keys
 
@@ -364,6 +365,7 @@ All entries, by component:
 | [A CometBFT node that had lost its data stayed exempt from the key's lock](bugs/wiped-stock-node-ignores-lock.md) | fixed |
 | [A replica on 2c8fdea stopped the key for its peer's election vote](bugs/election-in-mixed-cluster.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
 | [A stock migration from replicas of 2c8fdea stopped the key](bugs/export-from-released-replica.md) | code replaced by [one-previous-release](decisions/one-previous-release.md) |
+| [A migration dropped the lease beside a cut-off replica](bugs/migration-drops-stock-lease.md) | fixed |
 
 ## Consensus and halts
 

@@ -26,6 +26,32 @@ tests:
         eval_time: 5m15s
         exp_samples: [{labels: '{alertname="SignerKeysInactive"}', value: 1}]
 
+  # The next two are expected failures (docs/known-issues.md). The first should only warn, and the second be critical.
+  - name: the old key of a rotation still has a node
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="old"}', values: 9+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="old"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="old"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_inactive{key="old"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="SignerKeysNotAdvancing", severity="critical"}', value: 1}]
+
+  - name: a key stays at its stop height on a live chain
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one"}', values: 9+0x140}
+      - {series: 'haltsafe_signer_key_nodes{key="one"}', values: 1+0x140}
+      - {series: 'haltsafe_signer_key_fenced{key="one"}', values: 0+0x140}
+      - {series: 'haltsafe_signer_key_chain_halted{key="one"}', values: 0+0x140}
+      - {series: 'haltsafe_signer_key_stop_planned{key="one"}', values: 1+0x140}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="SignerPlannedStopIsLong", severity="warning"}', value: 1}]
+
   - name: one key is jailed, and another does not advance
     interval: 15s
     input_series:
