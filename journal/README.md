@@ -527,6 +527,7 @@ All entries, by component:
 | [Submissions waited 2 s for the node's checks, and were refused](bugs/one-round-trip-for-each-check.md) | fixed, unless the application is too slow |
 | [A restart of the origin erased its reports of drops](bugs/restart-erases-drops.md) | fixed |
 | [A resend during a check made a block skip one sequence](bugs/resend-during-check.md) | fixed |
+| [A slow handshake looks like another site](bugs/slow-handshake-looks-remote.md) | **open** |
 | [One damaged bit lost a whole file of pending transactions](bugs/damaged-length-hides-log.md) | fixed |
 | [An earlier release ran on a migrated home, without its pending transactions](bugs/downgrade-overlooks-pending.md) | fixed |
 | [A healthy chain refused transactions](bugs/healthy-chain-refuses.md) | fixed |
