@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -114,11 +115,46 @@ func TestCheckBlockThatNoPeerHadAtLossOfStore(t *testing.T) {
 	}
 }
 
-func TestRefuseFailedTransactionThatNobodyProvesAfterLossOfStore(t *testing.T) {
+// This is also an expected failure: if the application is healthy, it needs a restart all the same.
+func TestHoldFailedTransactionThatNobodyProvesAfterLossOfStore(t *testing.T) {
 	t.Parallel()
-	fixture := newLostRecordFixture(t, []byte{0})
+	fixture := newLostRecordFixture(t, []byte{7})
+	fixture.application.Restart()
 	fixture.connectSource(t, isNeverRefused)
-	require.ErrorIs(t, fixture.node.ApplyBlock(t.Context(), fixture.decision), execution.ErrRepetitionRejected)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	fixture.application.AfterFinalize = func(context.Context) error {
+		cancel()
+		return nil
+	}
+	require.ErrorIs(t, fixture.node.ApplyBlock(ctx, fixture.decision), context.Canceled)
+	require.EqualValues(t, 1, fixture.application.Height)
+	require.NoError(t, fixture.node.Close())
+
+	fixture.application.Restart()
+	node := fixture.network.StartNode(t, fixture.options)
+	require.NoError(t, node.RepeatUnfinishedBlock(t.Context(), execution.KnownOutcome{}))
+	require.NoError(t, node.ApplyBlock(t.Context(), fixture.decision), "one restart must suffice")
+}
+
+func TestWaitForSlowPeersToProveFailedTransactionAfterLossOfStore(t *testing.T) {
+	t.Parallel()
+	for sequence, isCommitted := range map[byte]bool{7: true, 0: false} {
+		fixture := newLostRecordFixture(t, []byte{sequence})
+		if isCommitted {
+			fixture.application.Restart()
+		}
+		fixture.connectSource(t, isNeverRefused)
+		fixture.application.AfterFinalize = func(ctx context.Context) error {
+			fixture.application.AfterFinalize = func(context.Context) error { return errors.New("a second execution") }
+			return fixture.source.ApplyBlock(ctx, fixture.decision)
+		}
+		if err := fixture.node.ApplyBlock(t.Context(), fixture.decision); isCommitted {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "results differ")
+		}
+	}
 }
 
 func TestFollowerStopsWaitingForProofThatPeersHavePruned(t *testing.T) {

@@ -211,7 +211,7 @@ func (s *Syncer) adoptApplicationState(ctx context.Context, checkpoint store.Che
 // may have been waiting for this node for resultsTimeout.
 func (s *Syncer) collectOutcome(ctx context.Context, height int64) (execution.KnownOutcome, error) {
 	problem := fmt.Sprintf("block %d waits for peers to prove its results, since the application may have executed it "+
-		"before the node lost its data", height)
+		"before the node lost its data; if no peer will, restart the application", height)
 	defer s.problem.CompareAndSwap(problem, "")
 	for startTime := time.Now(); s.getHeight() < height; {
 		s.client.refreshPeers(ctx)

@@ -44,6 +44,8 @@ type unfinishedBlock struct {
 	// isReleased is set by RepeatUnfinishedBlock. That or collectOutcome sets KnownOutcome.
 	isReleased bool
 	KnownOutcome
+	// collectAgain is set by collectOutcome, and ends with the context of its ApplyBlock.
+	collectAgain func() (KnownOutcome, error)
 }
 
 // KnownOutcome is what other nodes say about the state after an unfinished block. Any field may be zero.
@@ -59,6 +61,7 @@ type KnownOutcome struct {
 type OutcomeCollector func(ctx context.Context, height int64) (KnownOutcome, error)
 
 // SetOutcomeCollector sets what ApplyBlock calls before a block whose record is lost, unless it has the next header.
+// It may also be called while the executor is locked.
 func (e *Executor) SetOutcomeCollector(collect OutcomeCollector) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -76,6 +79,7 @@ func (e *Executor) collectOutcome(ctx context.Context, decision Decision) error 
 	e.mutex.Lock()
 	// Most such applications hold nothing, and executing the block twice would make them need a restart.
 	e.unfinished.KnownOutcome, e.unfinished.SeemsRestarted = known, !known.HasSuccessor
+	e.unfinished.collectAgain = func() (KnownOutcome, error) { return collect(ctx, height) }
 	return err
 }
 
@@ -94,7 +98,11 @@ func (e *Executor) finalizeNewBlock(
 	if started.IsRefused = errors.Is(err, ErrBlockRefused); started.IsRefused {
 		err = errors.Join(err, e.config.Store.SaveStartedBlock(started))
 	}
-	switch isRepeated := started.Height == e.unfinished.Height; {
+	isRepeated := started.Height == e.unfinished.Height
+	if err == nil && isRepeated && decision.NextHeader == nil && e.unfinished.collectAgain != nil {
+		err = e.waitUntilConfirmed(response, next, started)
+	}
+	switch {
 	case err != nil:
 	case isRepeated && e.unfinished.ProvenState != nil:
 		if !IsSameState(next, e.unfinished.ProvenState) {
@@ -109,6 +117,23 @@ func (e *Executor) finalizeNewBlock(
 		err = e.checkRepetition(ctx, state, decision, response, next, started)
 	}
 	return response, next, err
+}
+
+// waitUntilConfirmed holds a doubtful execution uncommitted until peers prove a state or dispel the doubt, since they
+// may still be executing the block. checkRepetition could only reject it, and its probes spoil a healthy application.
+func (e *Executor) waitUntilConfirmed(
+	response *abci.ResponseFinalizeBlock, next *chain.State, started store.StartedBlock,
+) (err error) {
+	for err == nil && e.unfinished.ProvenState == nil && e.findDoubt(response, next) != "" {
+		if started.RejectedFingerprint == nil { // One restart of the application then ends the wait.
+			started.RejectedFingerprint = computeFingerprint(next)
+			err = e.config.Store.SaveStartedBlock(started)
+		}
+		if err == nil {
+			e.unfinished.KnownOutcome, err = e.unfinished.collectAgain()
+		}
+	}
+	return err
 }
 
 // RepeatUnfinishedBlock ends ErrUnfinishedBlock without the block's results. Its execution must lead to

@@ -14,9 +14,12 @@ and commits only that. A validator gives up once a quorum has been reachable for
 
 A follower waits on, until peers prune the block and it needs a snapshot. The first version lacked that end.
 
+**A regression of that fix:** A second model made the other validators take 4 s for a block with a failed transaction. The node gave up after 3 s, and its probes spoiled a healthy application.
+A doubtful execution now stays uncommitted until peers prove a state or support it, however long that takes. One restart of the application also ends the wait.
+
 **Rejected:** Counting the block as unfinished. The node then votes only after 3 s, and a follower would serve nothing for the rest of a halt.
 
-**Cost:** In a halt, such a node commits its first block after the others, by 3 s at most if it is a validator. If nobody proves that block and a transaction fails in it, a healthy application needs a restart.
+**Cost:** In a halt, such a node commits its first block after the others, and a validator starts it 3 s late at most. If nobody ever proves that block and a transaction fails in it, as when every running validator has lost `data/`, a healthy application needs a restart.
 A peer that falsely claims a later block can cause that restart too.
 
 **What remains:** If no reachable validator has the results after those 3 s, and no transaction fails, a reward can be paid twice. That equals a proxy's restart.
