@@ -56,11 +56,17 @@ func newSignerPinCommand() *cobra.Command {
 		if err == nil {
 			err = cluster.PinTrustRoot(command.Context(), genesis.ChainID, root, options)
 		}
-		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "The replicas verify chain %s with genesis hash %v from height %d.\n",
-				genesis.ChainID, root.GenesisHash, root.Height)
+		if err != nil {
+			return err
 		}
-		return err
+		stored := cluster.GetRegistry().TrustRoots[genesis.ChainID]
+		fmt.Fprintf(command.OutOrStdout(), "The replicas verify chain %s with genesis hash %v from height %d.\n",
+			genesis.ChainID, stored.GenesisHash, stored.Height)
+		if nodeURL == "" && stored.Height > root.Height {
+			fmt.Fprintln(command.OutOrStdout(), "They keep that later trust root. "+
+				"If it is wrong, and the chain has never had a block, repeat with --never-launched.")
+		}
+		return nil
 	})
 	addRequiredFlag(command, &genesisSource, "genesis", "path or URL of the genesis file")
 	command.Flags().StringVar(&chainID, "chain-id", "", "fail unless the genesis file has this chain ID")

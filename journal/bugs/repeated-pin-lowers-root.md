@@ -8,4 +8,6 @@
 
 **Fix:** A pin of the same genesis file keeps a later root. A pin of a header still replaces any.
 
+The first version printed height 1 although it kept the later root, and left no way to undo the pin of a wrong header before a launch. Another model found both. The command now prints the stored height, and `--never-launched` lowers the root.
+
 **Test:** `admin` `TestRepeatedPinOfGenesisKeepsLaterRoot`.

@@ -65,6 +65,7 @@ func (c *change) planPin(records chainRecords, root proof.TrustRoot, options Pin
 	existing, found := records.contents.TrustRoots[records.chainID]
 	pinned := registry.TrustRoot{Revision: existing.Revision, TrustRoot: root}
 	unconfirmedErr := records.contents.FindUnconfirmedPins().CheckChain(records.chainID)
+	isGenesis := root.Height <= max(1, options.InitialHeight)
 	var err error
 	switch {
 	case !found || existing.GenesisHash == root.GenesisHash:
@@ -74,7 +75,7 @@ func (c *change) planPin(records chainRecords, root proof.TrustRoot, options Pin
 		}
 		if unconfirmedErr != nil {
 			err = cmp.Or(err, records.checkResetIsComplete(root.GenesisHash))
-		} else if root.Height < existing.Height && root.Height <= max(1, options.InitialHeight) {
+		} else if isGenesis && root.Height < existing.Height && !options.WasNeverLaunched {
 			// A repeated pin of the genesis file must not take a later root out of the homes and their backups.
 			pinned.TrustRoot = existing.TrustRoot
 		}

@@ -83,5 +83,6 @@ func TestRepeatedPinOfGenesisKeepsLaterRoot(t *testing.T) {
 	}
 	require.Equal(t, later, pinHeight(1, PinOptions{}))
 	require.Equal(t, later, pinHeight(9, PinOptions{InitialHeight: 9}))
+	require.EqualValues(t, 1, pinHeight(1, PinOptions{WasNeverLaunched: true}).Height, "a wrong header can be undone")
 	require.EqualValues(t, 40, pinHeight(40, PinOptions{}).Height, "a header replaces any root")
 }
