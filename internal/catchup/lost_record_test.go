@@ -172,3 +172,21 @@ func TestFollowerStopsWaitingForProofThatPeersHavePruned(t *testing.T) {
 	require.ErrorIs(t, fixture.node.ApplyBlock(ctx, fixture.decision), execution.ErrStaleHeight)
 	require.EqualValues(t, 1, fixture.application.Height)
 }
+
+func TestValidatorStopsHoldingBlockThatPeersHavePruned(t *testing.T) {
+	t.Parallel()
+	fixture := newLostRecordFixture(t, []byte{7})
+	fixture.connectSource(t, isNeverRefused)
+	fixture.application.AfterFinalize = func(ctx context.Context) error {
+		require.NoError(t, fixture.source.ApplyBlock(ctx, fixture.decision))
+		for range 3 {
+			fixture.source.CommitBlock(t)
+		}
+		return fixture.source.Store.Prune(5)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), p2ptest.Timeout)
+	defer cancel()
+	err := fixture.node.ApplyBlock(ctx, fixture.decision)
+	require.ErrorIs(t, err, execution.ErrRepetitionRejected)
+	require.NotErrorIs(t, err, execution.ErrStaleHeight)
+}

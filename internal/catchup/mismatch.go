@@ -221,7 +221,7 @@ func (s *Syncer) collectOutcome(ctx context.Context, height int64) (execution.Kn
 		if _, entry, err := s.fetchProvenEntry(ctx, height, nil); err == nil {
 			return execution.KnownOutcome{ProvenState: entry.State}, nil
 		}
-		if !s.hasKey() && s.peers.needsSnapshot(height) {
+		if s.peers.needsSnapshot(height) {
 			// Callers then drop the block, and catch-up restores a snapshot.
 			return execution.KnownOutcome{}, fmt.Errorf("peers have pruned block %d: %w", height, execution.ErrStaleHeight)
 		}

@@ -57,7 +57,8 @@ type KnownOutcome struct {
 	HasSuccessor bool
 }
 
-// OutcomeCollector waits for what other nodes say about the decided block of height.
+// OutcomeCollector waits for what other nodes say about the decided block of height. ErrStaleHeight means that
+// they have pruned it.
 type OutcomeCollector func(ctx context.Context, height int64) (KnownOutcome, error)
 
 // SetOutcomeCollector sets what ApplyBlock calls before a block whose record is lost, unless it has the next header.
@@ -132,6 +133,9 @@ func (e *Executor) waitUntilConfirmed(
 		if err == nil {
 			e.unfinished.KnownOutcome, err = e.unfinished.collectAgain()
 		}
+	}
+	if errors.Is(err, ErrStaleHeight) { // The application holds the block, so only a new executor may restore a snapshot.
+		return fmt.Errorf("peers have pruned the proof: %w", ErrRepetitionRejected)
 	}
 	return err
 }

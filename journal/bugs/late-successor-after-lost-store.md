@@ -16,6 +16,7 @@ A follower waits on, until peers prune the block and it needs a snapshot. The fi
 
 **A regression of that fix:** A second model made the other validators take 4 s for a block with a failed transaction. The node gave up after 3 s, and its probes spoiled a healthy application.
 A doubtful execution now stays uncommitted until peers prove a state or support it, however long that takes. One restart of the application also ends the wait.
+The same model then paused such a validator until its peers had pruned the block, and it waited for ever. It now starts again within its process, and takes a snapshot.
 
 **Rejected:** Counting the block as unfinished. The node then votes only after 3 s, and a follower would serve nothing for the rest of a halt.
 
