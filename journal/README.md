@@ -91,6 +91,7 @@ All entries, by component:
 | [Collections of grants exceed a live chain's budget for broadcasts](bugs/grants-exceed-broadcast-budget.md) | fixed |
 | [Claims reach the proposer a block late](bugs/late-claims.md) | fixed |
 | [Many keys on a thin link never resume a halted chain](bugs/thin-signer-link-in-halt.md) | **open**, narrowed |
+| [Many keys on a thin link missed every block of a live chain](bugs/thin-signer-link-misses-live-chain.md) | **open** |
 | [With 10 s blocks, a restart of the signers alone halts the chain for 32 s](bugs/grace-after-quiet-period.md) | fixed |
 | [A fast rolling restart misses blocks that commit in round 3 or later](bugs/rolling-restart-in-late-rounds.md) | **open** |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |

@@ -12,7 +12,7 @@
 | A fenced replica repeats its Joins, 2 KB with the reply, for each key and peer | Every 250 ms for up to 64 keys, which is 1 MB/s | After five times the latency of the last reply |
 | A node polls each key's record every 2 s | It named up to 64 known votes | Those of two heights |
 
-**Result,** as the time to the first commit in virtual time: 13 s with 60 keys at 5 Mbit/s, 24 to 25 s with 100, and 16 to 23 s with 200 at 10 Mbit/s. One real run with 100 keys took 31.4 s.
+**Result,** as the time to the first commit in virtual time: 13 s with 60 keys at 5 Mbit/s, 24 to 25 s with 100, and 16 to 23 s with 200 at 10 Mbit/s. Eighteen real runs with 100 keys on busy cores took 19.5 to 49.0 s, and eleven of them over 30.
 
 **What failed:** a limit on challenges by the measured latency began only with the first answer, 7 s late. Limiting challenges alone changed nothing, since the Joins filled the link.
 Longer intervals between hellos gained nothing beyond noise, and were dropped. Not tried: a Join without the claims that its receiver has, which are most of its bytes.

@@ -1,4 +1,4 @@
-# Expected failure (race): no block committed for [34]\d\.\d s after
+# Expected failure (race): (no block committed for [34]\d\.\d s after|the keys did not sign after the launch)
 """One node pair has KEY_COUNT keys with a quarter of the power, and another quarter is down. Its three replicas, whose links carry
 SIGNER_MBIT_S, are killed for 5 s. CONTROL=1 gives them 100 Mbit/s. RESTART_OTHER=1 kills another validator instead."""
 from harness.native import *
@@ -23,9 +23,13 @@ def check_resumption():
                      {"at_s": START_S + 10, "do": "kill", "who": [RESTARTED], "for_s": 5}],
         "expect": [{"check": "live", "from_s": START_S + 15, "to_s": DURATION_S - 1}]}))
     environment = {name: value for name, value in os.environ.items() if name != "HALTSAFE_PASSPHRASE_FILE"}
-    report = subprocess.run([HALTSAFE, "scenario", "run", "scenario.json", "--dir", "run", "--keep"], capture_output=True, text=True, env=environment).stdout
-    print_log(report)
-    gap_s = float(re.search(r"longest gap ([\d.]+) s", report)[1])
+    result = subprocess.run([HALTSAFE, "scenario", "run", "scenario.json", "--dir", "run", "--keep"], capture_output=True, text=True, env=environment)
+    print_log(result.stdout, result.stderr)
+    if 'cluster "main" is not ready' in result.stderr:
+        return False, "the keys did not sign after the launch"
+    if not (match := re.search(r"longest gap ([\d.]+) s", result.stdout)):
+        raise RuntimeError(f"the scenario has no report: {' '.join(result.stderr.split())[-300:]}")
+    gap_s = float(match[1])
     return gap_s <= 30, f"no block committed for {gap_s} s after the restart"
 
 
