@@ -24,6 +24,8 @@ var receiverLimits = stream.Limits{MaxWaitingBytes: 64 << 20, MaxReleasedCount: 
 type streamFields struct {
 	// checkedFor is the height of the block that followed the last check, or zero. gas is that check's GasWanted.
 	checkedFor, gas int64
+	// checkDuration is the mean of the checks in the item's last window, and zero before the first.
+	checkDuration time.Duration
 	// refusalCount is the number of consecutive checks that have refused the item.
 	refusalCount uint8
 	// passCount blocks have taken a later item or none. isOvertaken is set for a local item after the former.

@@ -152,8 +152,10 @@ func (s *streamPool) checkNextItem(ctx context.Context, isForSubmission bool) (h
 	}
 	s.recordWindow(len(responses), duration)
 	for index, response := range responses {
+		checked := window.items[index]
+		checked.checkDuration = max(duration/time.Duration(len(responses)), 1)
 		// Neither a snapshot restore, for which CheckTx may have waited, nor a delivery waits for checkMutex.
-		if checked := window.items[index]; s.height == height && !checked.isRemoved {
+		if s.height == height && !checked.isRemoved {
 			s.applyResponse(checked, response, isRetry, isMerged)
 		} else if response.IsOK() {
 			s.endProposal()

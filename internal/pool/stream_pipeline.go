@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ const (
 	// and at most maxWindowCount.
 	targetWindowDuration = 20 * time.Millisecond
 	maxWindowCount       = 32
+	// The first check of a transaction may be slow, so it counts as unknownCheckDuration.
+	unknownCheckDuration = targetWindowDuration / 16
 )
 
 // PipelinedApplication is an Application in another process. On a busy host, a round trip to it takes far longer than a
@@ -31,6 +34,11 @@ type checkWindow struct {
 	requests []*abcitypes.RequestCheckTx
 	// unsearchedHashes has the hash of each item that a block may hold, and otherwise nil.
 	unsearchedHashes []*chain.Hash
+	expectedDuration time.Duration
+}
+
+func (i *item) estimateCheckDuration() time.Duration {
+	return cmp.Or(i.checkDuration, unknownCheckDuration)
 }
 
 func (w *checkWindow) addItem(added *item) {
@@ -44,6 +52,7 @@ func (w *checkWindow) addItem(added *item) {
 	}
 	w.items, w.requests = append(w.items, added), append(w.requests, request)
 	w.unsearchedHashes = append(w.unsearchedHashes, unsearchedHash)
+	w.expectedDuration += added.estimateCheckDuration()
 }
 
 // extendWindow adds the items after the result of findUncheckedItem that it would return next, whatever the responses.
@@ -55,7 +64,8 @@ func (s *streamPool) extendWindow(window *checkWindow) {
 		if s.needsNoCheck(next) {
 			continue
 		}
-		if len(window.items) >= s.windowLimit || next.refusalCount > 0 || s.isExcluded(next) {
+		if len(window.items) >= s.windowLimit || next.refusalCount > 0 || s.isExcluded(next) ||
+			window.expectedDuration+next.estimateCheckDuration() > targetWindowDuration {
 			return
 		}
 		window.addItem(next)

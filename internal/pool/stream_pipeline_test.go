@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"testing"
@@ -115,4 +116,37 @@ func TestWindowOmitsACommittedTransaction(t *testing.T) {
 		node.requireReap(append(texts, "last")...)
 		require.EqualValues(t, len(texts)+1, application.checkCount.Load())
 	})
+}
+
+// mixedApplication takes slowCheckDuration for each transaction that starts with "slow", and no time for the others.
+type mixedApplication struct{ slowCheckDuration time.Duration }
+
+func (a mixedApplication) CheckTx(
+	_ context.Context, request *abcitypes.RequestCheckTx,
+) (*abcitypes.ResponseCheckTx, error) {
+	if bytes.HasPrefix(request.Tx, []byte("slow")) {
+		time.Sleep(a.slowCheckDuration)
+	}
+	return &abcitypes.ResponseCheckTx{}, nil
+}
+
+func TestSlowChecksBehindFastOnesGetTheirOwnWindows(t *testing.T) {
+	const slowCheckDuration = 100 * time.Millisecond
+	for fastCount := 150; fastCount < 150+maxWindowCount; fastCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			application := &remoteApplication{Application: mixedApplication{slowCheckDuration}}
+			node := openNode(t, newOptions(application))
+			texts := listOmitted(fastCount, 0)
+			for index := range maxWindowCount {
+				texts = append(texts, fmt.Sprint("slow", index))
+			}
+			node.deliverStream(texts...)
+			for _, maxDuration := range []time.Duration{16 * slowCheckDuration, slowCheckDuration, slowCheckDuration} {
+				application.maxCallDuration = 0
+				node.policy.processItems(t.Context(), true)
+				require.LessOrEqual(t, application.maxCallDuration, maxDuration, "fastCount=%d", fastCount)
+				node.commitBlock()
+			}
+		})
+	}
 }

@@ -24,9 +24,15 @@ Three pairs of runs of 35 s with halts alternated, beside two other runs on four
 
 The counts omit other refusals, such as those of a node that a fault had stopped: 7, 282 and 45 before, and 19, 312 and 44 after.
 
-**Cost:** If checks suddenly become slow, one `Commit` waits for up to 32 of them instead of one.
+**A regression:** A model that wrote none of this put 30 checks of 100 ms behind 150 immediate ones. The fast ones widened the window again in every block, and blocks took 3 s.
+Each transaction now keeps the mean of its last window, and a window ends once those add up to 20 ms. A first check counts as a sixteenth of that: with an eighth, 5,000 new transactions outlasted a block of 400 ms.
+One limit for all, from the slowest recent check, was not built: a stall of the scheduler looks like a slow check.
+
+With that, one of its 33 blocks took 2.1 s, at the first checks. The table above predates this change.
+
+**Cost:** A `Commit` can wait for 16 slow first checks instead of one, and once for 32 rechecks that have suddenly become slow.
 
 **What remains:** A pool that the application itself cannot check within a block still refuses submissions. A client's own transactions take a round trip each.
 
 **Tests:** `TestBacklogAtARemoteApplicationRefusesNoSubmission`, `TestSlowChecksShortenTheWindowForWhichACommitWaits`, `TestRepeatedRefusalsAreChargedTheirRoundTrips`,
-`TestWindowOmitsACommittedTransaction` and `TestCheckTxBatchTakesOneRoundTripAndFailsAsAWhole`. The pool's tests of order, with their random schedules, now use windows.
+`TestSlowChecksBehindFastOnesGetTheirOwnWindows`, `TestWindowOmitsACommittedTransaction` and `TestCheckTxBatchTakesOneRoundTripAndFailsAsAWhole`. The pool's tests of order, with their random schedules, now use windows.

@@ -1,6 +1,6 @@
 # A slow handshake looks like another site (open)
 
-**Found by:** the [record of clients](../decisions/record-runs.md), in 1 of 4,001 submissions of a run on saturated cores.
+**Found by:** the [record of clients](../decisions/record-runs.md), in 1 of 4,001 submissions of a run on saturated cores, and in 1 of 419 during the rolling restart of seed 41019.
 
 **Symptom:** On a chain with one site, two nodes with stake restarted with empty disks. A second later, submissions at four other validators waited about 2 s while blocks kept their pace, and one was refused for the lack of a lane.
 
