@@ -6,6 +6,7 @@ CONTROL=1 keeps the replicas' volumes.
 from harness.external import *
 
 REJECT, REFUSAL = 2, "in an earlier attempt to launch this chain"
+PREVOTE_STEP = 2
 
 
 class RejectingApplication(Application):
@@ -36,6 +37,9 @@ def check_launch(keeps_node_data):
         raise RuntimeError("the chain has a block")
     stop_services(network.list_nodes(), signal.SIGTERM)
     signatures = export_signatures(cluster, "audit-1.jsonl")
+    prevoting_keys = {signature["key"] for signature in signatures if signature["step"] == PREVOTE_STEP}
+    if prevoting_keys != set(network.nodes):
+        raise RuntimeError(f"the first export has prevotes of {sorted(prevoting_keys)}, expected those of each key")
     stop_services(cluster.replicas, signal.SIGTERM)
     RejectingApplication.is_rejecting = False
     for replica in cluster.replicas:
