@@ -63,18 +63,16 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	return source.publishChange(ctx, planDelivery(source.GetRegistry(), keys, destination))
 }
 
-// wouldLoseLease reports whether the key can sign under a lease that lease.CombineLeaseReleases would not
+// wouldLoseLease reports whether the key has a lease that lease.CombineLeaseReleases would not
 // pass on. A replica that hears no member counts too, because its peers may evict it before the retirement.
 func wouldLoseLease(statuses []*protocol.KeyStatus) bool {
-	hasMajority := func(status *protocol.KeyStatus) bool {
-		return protocol.IsMajority(status.LiveMembers, status.Replica.Count)
-	}
-	hasLease := func(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent && hasMajority(status) }
+	hasLease := func(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent }
 	if !slices.ContainsFunc(statuses, hasLease) || slices.ContainsFunc(statuses, isRetired) {
 		return false
 	}
 	return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
-		return !hasMajority(status) || status.Lease.Epoch != statuses[0].Lease.Epoch ||
+		return !protocol.IsMajority(status.LiveMembers, status.Replica.Count) ||
+			status.Lease.Epoch != statuses[0].Lease.Epoch ||
 			status.GetGroup(0).Incarnations != statuses[0].GetGroup(0).Incarnations
 	})
 }
