@@ -8,7 +8,7 @@
 The chain resumed, a proposer replayed the originals' claim, and it took effect two heights later. A statement ends with the key's next claim, since that claim may list machines that have run since.
 So the status rightly asked again, but the simulated operator answered only once for each cluster.
 
-**Fix:** The operator answers again only if the ledger has a claim that is later than the statement, and whose majority is not the running machines. It reads neither from the replicas,
+**Fix:** The operator answers again only if the key that asks has a claim that is later than the statement, and that lists a stopped machine in place of a running majority. It reads that claim from the ledger,
 so any other repeated request is still a stall.
 
 **Test:** `simulator` `TestClaimOfFormerMachineNeedsSecondConfirmation`.

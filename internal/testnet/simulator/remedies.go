@@ -59,15 +59,31 @@ func (w *world) confirmClonesAreDead() (hasConfirmed bool) {
 }
 
 // mayConfirmMove allows one statement after a clone. A statement ends with the key's next claim, so it allows another
-// if the ledger has a later claim in which the running machines are no majority.
+// if a key asks for it, and the ledger has a later claim of that key whose majority needs a stopped machine.
 func (c *cluster) mayConfirmMove() bool {
 	if !c.hasConfirmedMove {
 		return len(c.removedClones) > 0
 	}
 	return slices.ContainsFunc(c.validators, func(validator *validator) bool {
 		claim := c.getLatestClaim(validator)
-		return claim.GetSequence() > c.confirmedSequences[validator] && claim.ClusterID == c.id &&
-			!c.hasListedMajority(claim)
+		isAsking := func(process *replicaProcess) bool {
+			if !process.isUp {
+				return false
+			}
+			fence := process.getKeyStatus(validator).Fence
+			return fence != nil && strings.HasPrefix(fence.Command, "signer confirm-moved")
+		}
+		return claim.GetSequence() > c.confirmedSequences[validator] && !c.hasListedMajority(claim) &&
+			c.hasListedFormerMachine(claim) && slices.ContainsFunc(c.replicas, isAsking)
+	})
+}
+
+// hasListedFormerMachine reports whether claim lists a stopped machine of the cluster that another has replaced.
+func (c *cluster) hasListedFormerMachine(claim *chain.Claim) bool {
+	return slices.ContainsFunc(c.replicas[0].world.processes, func(candidate process) bool {
+		former, isReplica := candidate.(*replicaProcess)
+		return isReplica && former.cluster == c && !former.isUp && former.identity != c.replicas[former.index].identity &&
+			claim.GetMember(former.index).Identity == former.identity
 	})
 }
 
