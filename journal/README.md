@@ -626,7 +626,8 @@ All entries, by component:
 | [Events that differed between nodes kept a chain halted](bugs/disputed-events-block-repair.md) | **partly open** |
 | [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |
 | [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | **partly open** |
-| [After a deleted `data/`, a block without a successor at hand executed unchecked](bugs/late-successor-after-lost-store.md) | fixed |
+| [After a deleted `data/`, a block without a successor at hand executed unchecked](bugs/late-successor-after-lost-store.md) | **partly open** |
+| [A deleted `data/` and a lagging validator halt the chain (open)](bugs/lost-data-beside-lagging-node.md) | **open** |
 | [A proxy's restart passed for the application's](bugs/proxy-restart-in-block.md) | **partly open** |
 | [A second execution committed after an error of FinalizeBlock](bugs/second-execution-after-error.md) | fixed |
 | [A repeated block passed if the application's hash lags](bugs/repetition-with-lagging-hash.md) | fixed |

@@ -190,3 +190,22 @@ func TestValidatorStopsHoldingBlockThatPeersHavePruned(t *testing.T) {
 	require.ErrorIs(t, err, execution.ErrRepetitionRejected)
 	require.NotErrorIs(t, err, execution.ErrStaleHeight)
 }
+
+// This is an expected failure: it passes only while its issue in docs/known-issues.md shows.
+func TestStopWhileBlockIsHeldNeedsRestartOfApplication(t *testing.T) {
+	t.Parallel()
+	fixture := newLostRecordFixture(t, []byte{7})
+	fixture.application.Restart()
+	fixture.connectSource(t, isNeverRefused)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	fixture.application.AfterFinalize = func(context.Context) error {
+		cancel()
+		return nil
+	}
+	require.ErrorIs(t, fixture.node.ApplyBlock(ctx, fixture.decision), context.Canceled)
+	require.NoError(t, errors.Join(fixture.node.Close(), fixture.source.ApplyBlock(t.Context(), fixture.decision)))
+	fixture.source.CommitBlock(t)
+	syncer, _ := connectEditingPeers(t, fixture.network.StartNode(t, fixture.options), fixture.source, keepEvents)
+	require.ErrorContains(t, syncer.resolveMismatch(t.Context()), "restart the application")
+}

@@ -24,5 +24,6 @@ The same model then paused such a validator until its peers had pruned the block
 A peer that falsely claims a later block can cause that restart too.
 
 **What remains:** If no reachable validator has the results after those 3 s, and no transaction fails, a reward can be paid twice. That equals a proxy's restart.
+A stop while an execution is held leaves it uncommitted, so the application needs a restart. The wait has no bound, and a stop must have one.
 
 **Tests:** `internal/catchup/lost_record_test.go`, and `test/known/lost_data_in_block.py` for the second case.
