@@ -115,9 +115,8 @@ func TestCheckBlockThatNoPeerHadAtLossOfStore(t *testing.T) {
 	}
 }
 
-// This is also an expected failure: if the application is healthy, it needs a restart all the same.
-func TestHoldFailedTransactionThatNobodyProvesAfterLossOfStore(t *testing.T) {
-	t.Parallel()
+// cancelHeldBlock ends ApplyBlock while a healthy application holds block 2, in which a transaction has failed.
+func cancelHeldBlock(t *testing.T) *lostRecordFixture {
 	fixture := newLostRecordFixture(t, []byte{7})
 	fixture.application.Restart()
 	fixture.connectSource(t, isNeverRefused)
@@ -128,6 +127,13 @@ func TestHoldFailedTransactionThatNobodyProvesAfterLossOfStore(t *testing.T) {
 		return nil
 	}
 	require.ErrorIs(t, fixture.node.ApplyBlock(ctx, fixture.decision), context.Canceled)
+	return fixture
+}
+
+// This is also an expected failure: if the application is healthy, it needs a restart all the same.
+func TestHoldFailedTransactionThatNobodyProvesAfterLossOfStore(t *testing.T) {
+	t.Parallel()
+	fixture := cancelHeldBlock(t)
 	require.EqualValues(t, 1, fixture.application.Height)
 	require.NoError(t, fixture.node.Close())
 
@@ -194,16 +200,7 @@ func TestValidatorStopsHoldingBlockThatPeersHavePruned(t *testing.T) {
 // This is an expected failure: it passes only while its issue in docs/known-issues.md shows.
 func TestStopWhileBlockIsHeldNeedsRestartOfApplication(t *testing.T) {
 	t.Parallel()
-	fixture := newLostRecordFixture(t, []byte{7})
-	fixture.application.Restart()
-	fixture.connectSource(t, isNeverRefused)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	fixture.application.AfterFinalize = func(context.Context) error {
-		cancel()
-		return nil
-	}
-	require.ErrorIs(t, fixture.node.ApplyBlock(ctx, fixture.decision), context.Canceled)
+	fixture := cancelHeldBlock(t)
 	require.NoError(t, errors.Join(fixture.node.Close(), fixture.source.ApplyBlock(t.Context(), fixture.decision)))
 	fixture.source.CommitBlock(t)
 	syncer, _ := connectEditingPeers(t, fixture.network.StartNode(t, fixture.options), fixture.source, keepEvents)
