@@ -729,6 +729,7 @@ All entries, by component:
 | [The promise check on the mesh](decisions/promise-check-on-mesh.md) | current |
 | [The promise check on release 0.4.0](decisions/promise-check-on-release.md) | current |
 | [The suites that CI leaves out, on release 0.4.0](decisions/release-runs.md) | current |
+| [The independent reproductions on release 0.5.0](decisions/reproductions-on-fifth-release.md) | current |
 | [Random administration on real processes](decisions/random-administration.md) | current |
 | [Lying nodes, and checks that could not fail](decisions/scenario-checks.md) | current |
 | [The simulator](decisions/simulator.md) | current |
