@@ -4,7 +4,7 @@
 checks, and the [ported lying peers](promise-check-on-mesh.md#the-ported-reproductions) had not been kept, so eleven guards could not run.
 
 **Method.** All 216 ran on seven saturated cores, about ten at a time, and five of the 125 whose triggers had changed. A script was changed only in a copy.
-With no change but `--never-reset`, 192 of the 216 passed at `e1fb0c45`. With the changes below, 212 passed at `96a64641`, and all five of the others at `afaea547`. No failure was a regression.
+With only `--never-reset` and the copy of `k31_backups_refused`, 192 of the 216 passed at `e1fb0c45`. With the changes below, 212 passed at `96a64641`, and all five of the others at `afaea547`. No failure was a regression.
 
 ## What does not pass
 
@@ -19,7 +19,7 @@ With no change but `--never-reset`, 192 of the 216 passed at `e1fb0c45`. With th
 
 | Script | What had changed | The copy |
 |---|---|---|
-| Five that import a new key without a history, and the helper of the later CometBFT scripts | That import needs a statement | Adds `--never-reset`, which is true in each |
+| Four that import a new key without a history, and the helper of the later CometBFT scripts | That import needs a statement | Adds `--never-reset`, which is true in each |
 | `reuse_restarts_at_genesis` | So does a recovery from a home without a pin | The same |
 | `slash_results_unreadable` | `--former-height` is gone | Corrects the pin with `--never-launched`, while the replica runs |
 | `migration_drops_mark` | A reset is refused | Resets with 0.3.0, upgrades, and confirms the pin. The migration succeeds |

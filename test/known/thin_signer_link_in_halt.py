@@ -11,6 +11,16 @@ ROUND_TRIPS_MS = {"dc-a dc-b": 10, "dc-a third": 14, "dc-b third": 14, "dc-a eu"
 ROUND_TRIPS_MS = {pair: int(os.environ.get("ROUND_TRIP_MS", default)) for pair, default in ROUND_TRIPS_MS.items()}
 
 
+def has_missed_live_chain():
+    """Return whether 100 blocks were decided without the keys, while their node followed and each replica kept claiming."""
+    history = "".join(path.read_text() for path in Path("run/history").glob(f"validator-{KEY_COUNT + 1}.*"))
+    powers = re.findall(r'"type":"commit".*"power":(\d+)', history)
+    claim_counts = [Path(f"run/logs/signer-main-{name}.log").read_text().count('key=validator-1 event=unfenced detail="claim') for name in "abw"]
+    followed_count = Path("run/logs/primary-1.log").read_text().count("msg=committed")
+    print_log(f"commit powers={set(powers)} claim_counts={claim_counts} followed_count={followed_count}")
+    return min(len(powers), followed_count) >= 100 and set(powers) == {str(6 * KEY_COUNT)} and min(claim_counts) >= 3
+
+
 def check_resumption():
     Path("scenario.json").write_text(json.dumps({
         "name": "many-keys-on-thin-signer-link", "about": "See the script.", "seed": int(os.environ.get("SEED", 7)), "duration_s": DURATION_S,
@@ -25,7 +35,7 @@ def check_resumption():
     environment = {name: value for name, value in os.environ.items() if name != "HALTSAFE_PASSPHRASE_FILE"}
     result = subprocess.run([HALTSAFE, "scenario", "run", "scenario.json", "--dir", "run", "--keep"], capture_output=True, text=True, env=environment)
     print_log(result.stdout, result.stderr)
-    if 'cluster "main" is not ready' in result.stderr:
+    if 'cluster "main" is not ready' in result.stderr and has_missed_live_chain():
         return False, "the keys did not sign after the launch"
     if not (match := re.search(r"longest gap ([\d.]+) s", result.stdout)):
         raise RuntimeError(f"the scenario has no report: {' '.join(result.stderr.split())[-300:]}")
