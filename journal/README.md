@@ -710,7 +710,7 @@ All entries, by component:
 | [Accepted evidence was lost in a restart](bugs/evidence-lost-in-restart.md) | fixed |
 | [After a takeover, an offense of the former chain got a false time and power](bugs/evidence-of-a-former-chain.md) | fixed |
 | [Free evidence stalled blocks and payouts](bugs/free-evidence-stalls-blocks-and-payouts.md) | fixed |
-| [Release 0.4.0 ran on a home from a backup of 0.5.0](bugs/downgrade-opens-restored-home.md) | fixed |
+| [Release 0.4.0 ran on a home from a backup of 0.5.0](bugs/downgrade-opens-restored-home.md) | open |
 
 ## Tests and measurements
 

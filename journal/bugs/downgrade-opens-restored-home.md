@@ -12,3 +12,9 @@ A restored home returns to version 3 with its next change, by which time a repli
 **Cost:** A backup that the command line of 0.5.0 takes from a replica of 0.4.0 restores only to 0.5.0.
 
 **Test:** `test/upgrade` `TestFourthReleaseRefusesLaterBackup`.
+
+## Still open
+
+Another model then started 0.4.0 on two other homes without a log: one from `signer replace`, and one whose `data/` was deleted. It ran on both, and no double signature was shown.
+Storing every replica's registry as version 4 should close that, but `signer replace` must still write homes for 0.4.0 during a rolling upgrade. That was not tried.
+The expected failure is `test/known/downgrade_without_log.py`.

@@ -82,6 +82,7 @@ func TestTrustRootSurvivesRestoreAndFollowsHeaderPin(t *testing.T) {
 		"--node " + d.rpc.Remote() + " --header-hash "
 	d.requireFailure(pin+strings.Repeat("0", 64), "has hash "+commit.Hash().String())
 	require.Contains(t, d.Run(pin+commit.Hash().String()), "from height 3")
+	require.Contains(t, d.Run("haltsafe signer pin --home $ADMIN --genesis genesis.json"), "keep that later trust root")
 	d.waitForPrecommit()
 
 	d.stop("main/a", "main/b", "main/w")

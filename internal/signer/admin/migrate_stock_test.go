@@ -59,6 +59,16 @@ func TestMigrationKeepsKeyWhoseLeaseCannotMove(t *testing.T) {
 	})
 }
 
+func TestLeaseCannotMoveWithoutLiveMajority(t *testing.T) {
+	status := &protocol.KeyStatus{Replica: protocol.ReplicaIdentity{Count: 3}, LiveMembers: 1}
+	statuses := []*protocol.KeyStatus{status, status, status}
+	require.False(t, wouldLoseLease(statuses), "the key has no lease")
+	status.Lease.IsCurrent = true
+	require.True(t, wouldLoseLease(statuses))
+	status.LiveMembers = 2
+	require.False(t, wouldLoseLease(statuses))
+}
+
 func TestUnusedKeyMigratesAfterRestart(t *testing.T) {
 	t.Parallel()
 	source, target := startTestCluster(t), startTestCluster(t)
