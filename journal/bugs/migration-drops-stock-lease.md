@@ -10,4 +10,6 @@
 
 **Cost:** Such a key cannot migrate until the link is repaired. A replica that restarts between the check and the retirement still ends the lease.
 
-**Test:** `admin` `TestMigrationKeepsKeyWhoseLeaseCannotMove`.
+A first version ignored a lease that no majority could use at that moment, and still dropped it when all links were cut.
+
+**Tests:** `admin` `TestMigrationKeepsKeyWhoseLeaseCannotMove` and `TestLeaseCannotMoveWithoutLiveMajority`.
