@@ -592,11 +592,13 @@ All entries, by component:
 | [A paid transfer that was signed again was reported as failed](bugs/repeated-nonce.md) | fixed |
 | [A connection was closed as idle while it received its reply](bugs/reply-evicted-as-idle.md) | fixed |
 | [CometBFT's client got no events long after a restart](bugs/resubscription-backlog.md) | fixed |
+| [An `unsubscribe` overtook a delayed `subscribe`](bugs/unsubscribe-overtakes-subscribe.md) | fixed |
 | [A transaction lookup omitted its transfer events](bugs/tx-omits-events.md) | fixed |
 | [Two replies had no bound, and two had a shape that clients reject](bugs/unbounded-replies.md) | fixed |
 | [`blockchain` omitted the former chain's headers from a range across a takeover](bugs/blockchain-across-takeover.md) | fixed |
 | [Concurrent submissions made a validator miss blocks](bugs/commit-behind-submissions.md) | fixed |
 | [Searches presented partial results as complete](bugs/search-omits-results.md) | fixed |
+| [Ascending pages skipped a result after a crash of a pruning node](bugs/pages-shift-after-lost-index.md) | fixed |
 
 ## Storage, catch-up and ABCI
 
@@ -604,6 +606,7 @@ All entries, by component:
 |---|---|
 | [Following CometBFT's calls](decisions/abci-conformance.md) | current |
 | [What a node does with a block that it left unfinished](decisions/unfinished-block.md) | current |
+| [`app_state` is checked at the first start](decisions/app-state-checked-at-start.md) | current |
 | [Application state: flat tables, one hash, checkpoints](decisions/application-state.md) | partly superseded by [large-state](decisions/large-state.md) |
 | [Lookup by hash in an archive](decisions/archive-lookup.md) | current |
 | [Block store: an append-only log, not a database](decisions/block-store.md) | current |
@@ -627,6 +630,7 @@ All entries, by component:
 | [`Misbehavior` has a late time and a low power for old offenses](bugs/inexact-misbehavior.md) | **open** |
 | [A block executed twice after its record was erased or lost](bugs/block-executed-twice-without-record.md) | **partly open** |
 | [After a deleted `data/`, a block without a successor at hand executed unchecked](bugs/late-successor-after-lost-store.md) | **partly open** |
+| [A block executes twice after `data/` returns from a backup of the previous height](bugs/restored-data-in-block.md) | **open** |
 | [A deleted `data/` and a lagging validator halt the chain (open)](bugs/lost-data-beside-lagging-node.md) | **open** |
 | [A proxy's restart passed for the application's](bugs/proxy-restart-in-block.md) | **partly open** |
 | [A second execution committed after an error of FinalizeBlock](bugs/second-execution-after-error.md) | fixed |
@@ -681,6 +685,7 @@ All entries, by component:
 | Limit | Status |
 |---|---|
 | [A key can get power while its node does not run](limits/key-without-node.md) | current |
+| [An upgrade from 0.2.0 loses pending transactions](limits/pending-transactions-of-0.2.0.md) | current |
 
 | Bug | Status |
 |---|---|

@@ -74,6 +74,45 @@ func TestSubscriptionIsRefusedWhileCatchingUp(t *testing.T) {
 	require.Empty(t, socket.callMethod("subscribe", "tm.event='Tx'"), "a repetition waits for the node")
 }
 
+func TestUnsubscribeCancelsDelayedSubscription(t *testing.T) {
+	for _, removal := range []string{"unsubscribe", "unsubscribe_all"} {
+		node := startTestNode(t, 1)
+		node.editStatus(func(status *Status) { status.IsCatchingUp = true })
+		socket, parameters := node.dialSocket(), map[string]string{"query": "tm.event='Tx'"}
+		require.Contains(t, socket.callMethod("subscribe", parameters["query"]), "catching up at height 0")
+		for id, method := range []string{"subscribe", removal} {
+			require.NoError(t, socket.WriteJSON(map[string]any{"id": id, "method": method, "params": parameters}))
+		}
+		for range 2 {
+			require.Nil(t, socket.readResponse().Error)
+		}
+		node.editStatus(func(status *Status) { status.IsCatchingUp = false })
+		require.Equal(t, "subscription not found", socket.callMethod("unsubscribe", parameters["query"]))
+	}
+}
+
+func TestUnsubscribeBeforeFirstSubscription(t *testing.T) {
+	socket := startTestNode(t, 1).dialSocket()
+	require.Equal(t, "subscription not found", socket.callMethod("unsubscribe", "tm.event='Tx'"))
+}
+
+func TestDisconnectRemovesDelayedSubscription(t *testing.T) {
+	node := startTestNode(t, 1, func(config *Config) { config.MaxSubscriptionClients = 1 })
+	node.editStatus(func(status *Status) { status.IsCatchingUp = true })
+	first, second, query := node.dialSocket(), node.dialSocket(), "tm.event='Tx'"
+	require.Contains(t, first.callMethod("subscribe", query), "catching up at height 0")
+	require.NoError(t, first.WriteJSON(map[string]any{"id": 2, "method": "subscribe", "params": []string{query}}))
+	require.Equal(t, "already subscribed", first.callMethod("subscribe", query))
+	require.NoError(t, first.Close())
+	require.Eventually(t, func() bool {
+		node.server.subscriptions.mutex.Lock()
+		defer node.server.subscriptions.mutex.Unlock()
+		return len(node.server.subscriptions.clients) == 0
+	}, time.Minute, time.Millisecond)
+	node.editStatus(func(status *Status) { status.IsCatchingUp = false })
+	require.Empty(t, second.callMethod("subscribe", query))
+}
+
 func TestQueryWithoutProofHasItsValue(t *testing.T) {
 	node := startTestNode(t, 1)
 	result, err := node.comet.ABCIQueryWithOptions(t.Context(), "/supply", nil, cmtclient.ABCIQueryOptions{Prove: true})

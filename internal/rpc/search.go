@@ -183,11 +183,15 @@ func isLaterAscendingPage(page *jsonrpc.Integer, isDescending bool) bool {
 	return page != nil && *page > 1 && !isDescending
 }
 
-// checkPrunedMatches returns errShiftedPages if query matches in a pruned block that the index still has.
+// checkPrunedMatches returns errShiftedPages if query matches in a pruned block that the index still has, or if
+// the index may have lost such a block.
 func (e *eventSearch) checkPrunedMatches(reader pebble.Reader, query search.Query) error {
 	indexed, err := search.LoadHeights(reader)
 	if err != nil {
 		return err
+	}
+	if e.server.indexer.mayLackRecentlyPruned(indexed, query.Heights.First) {
+		return errShiftedPages
 	}
 	for _, query.Heights = range indexed.Subtract(search.Range{First: query.Heights.First, Last: math.MaxInt64 - 1}) {
 		_, matchCount, err := search.Search(reader, &query, search.Page{}, e.checkLimits)

@@ -163,21 +163,45 @@ func TestSearchByHashListsEveryBlockOfRepeatedTransaction(t *testing.T) {
 	require.ErrorContains(t, err, "pruning may have shifted")
 }
 
-func TestRefuseLaterPageOnlyIfPruningHasShiftedIt(t *testing.T) {
+// startPagingNode returns a node with two transfers in each of the blocks 2 to 4, and a reader of its second page.
+func startPagingNode(t *testing.T) (*testNode, func(query, orderBy string) error) {
 	node := startTestNode(t, 1, enableEventIndex)
 	node.commitEmptyBlocks(1)
 	node.commitTransferBlocks(3)
 	node.requireMatchCount(6, transferQuery)
-	readSecondPage := func(query, orderBy string) error {
+	return node, func(query, orderBy string) error {
 		_, err := node.comet.TxSearch(t.Context(), query, false, new(2), new(2), orderBy)
 		return err
 	}
+}
+
+func TestRefuseLaterPageOnlyIfPruningHasShiftedIt(t *testing.T) {
+	node, readSecondPage := startPagingNode(t)
 	require.NoError(t, node.store.Prune(2))
 	require.NoError(t, readSecondPage(transferQuery, "asc"))
 	require.NoError(t, node.store.Prune(3))
 	require.ErrorContains(t, readSecondPage(transferQuery, "asc"), "pruning may have shifted")
 	require.NoError(t, readSecondPage(transferQuery, "desc"))
 	require.NoError(t, readSecondPage(transferQuery+" AND tx.height >= 3", "asc"))
+}
+
+func TestRefuseLaterPageAfterLossOfIndex(t *testing.T) {
+	node, readSecondPage := startPagingNode(t)
+	require.NoError(t, node.store.Prune(2))
+	node.restartWithIndex(node.fileSystem)
+	node.requireMatchCount(6, transferQuery)
+	require.NoError(t, readSecondPage(transferQuery, "asc"), "the index is intact")
+
+	require.NoError(t, node.store.Prune(3))
+	node.restartWithIndex(vfs.NewMem())
+	node.requireMatchCount(4, transferQuery)
+	require.ErrorContains(t, readSecondPage(transferQuery, "asc"), "pruning may have shifted")
+	require.NoError(t, readSecondPage(transferQuery, "desc"))
+	require.NoError(t, readSecondPage(transferQuery+" AND tx.height >= 3", "asc"))
+
+	node.restartWithIndex(vfs.NewMem(), func(server *Server) { server.indexer.prunedRetention = 0 })
+	node.requireMatchCount(4, transferQuery)
+	require.NoError(t, readSecondPage(transferQuery, "asc"), "prunedRetention has passed")
 }
 
 func TestSearchRefusesHeightsWithoutEvents(t *testing.T) {

@@ -74,29 +74,30 @@ func (t *subscriptionTable) remove(connection *jsonrpc.Connection, isSelected fu
 			remaining = append(remaining, current)
 		}
 	}
-	if t.clients[connection] = remaining; len(remaining) == 0 {
+	if len(remaining) == 0 {
 		delete(t.clients, connection)
+	} else {
+		t.clients[connection] = remaining
 	}
 	return err
 }
 
-// checkMaySubscribe refuses a connection once while the node is behind, and then delays its requests. At each error,
-// CometBFT's client pauses for a second and repeats all its subscriptions, so further errors would multiply.
-func (s *Server) checkMaySubscribe(call *jsonrpc.Call) error {
-	if err := s.checkFollowsChain(); err == nil || !call.Connection.WasRefused.Swap(true) {
-		return err
-	}
-	return call.Wait(func() error {
-		for s.checkFollowsChain() != nil && call.Err() == nil {
-			platform.Sleep(call, haltCheckInterval)
+// waitUntilFollowingChain also returns when ctx ends. The connection's later requests run meanwhile.
+func (s *Server) waitUntilFollowingChain(ctx context.Context, call *jsonrpc.Call) {
+	_ = call.Wait(func() error { // It fails only if the connection closes, which ends ctx.
+		for s.checkFollowsChain() != nil && ctx.Err() == nil {
+			platform.Sleep(ctx, haltCheckInterval)
 		}
-		return call.Err()
+		return nil
 	})
 }
 
+// addSubscription refuses a connection once while the node is behind, and then delays its requests. At each error,
+// CometBFT's client pauses for a second and repeats all its subscriptions, so further errors would multiply.
 func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
-	if err := s.checkMaySubscribe(call); err != nil {
-		return struct{}{}, err
+	progressErr := s.checkFollowsChain()
+	if progressErr != nil && !call.Connection.WasRefused.Swap(true) {
+		return struct{}{}, progressErr
 	}
 	filter, err := s.parseFilter(params.Query)
 	if err != nil {
@@ -126,6 +127,16 @@ func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) 
 		cancel()
 		return struct{}{}, err
 	}
+	removeFromTable := func() {
+		_ = s.subscriptions.remove(added.connection, func(other *subscription) bool { return other == added })
+	}
+	// The delay follows the registration, so that an unsubscribe finds the subscription and cancels it.
+	if progressErr != nil {
+		if s.waitUntilFollowingChain(ctx, call); ctx.Err() != nil {
+			removeFromTable()
+			return struct{}{}, call.Err()
+		}
+	}
 	firstHeight := s.getLatestHeight() + 1
 	stream := func() error { return s.streamEvents(ctx, added, firstHeight) }
 	if slices.Contains(consensusEventTypes, filter.eventType) {
@@ -142,7 +153,7 @@ func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) 
 					jsonrpc.NewServerError("subscription was canceled (reason: %v)", err),
 				)
 			}
-			_ = s.subscriptions.remove(added.connection, func(other *subscription) bool { return other == added })
+			removeFromTable()
 		})
 	}
 	return struct{}{}, nil
