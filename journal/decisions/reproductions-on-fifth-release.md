@@ -19,7 +19,7 @@ With only `--never-reset` and the copy of `k31_backups_refused`, 192 of the 216 
 
 | Script | What had changed | The copy |
 |---|---|---|
-| Four that import a new key without a history, and the helper of the later CometBFT scripts | That import needs a statement | Adds `--never-reset`, which is true in each |
+| Four that import a new key without a history, and the shared set-up of the later CometBFT scripts | That import needs a statement | Adds `--never-reset`, which is true in each |
 | `reuse_restarts_at_genesis` | So does a recovery from a home without a pin | The same |
 | `slash_results_unreadable` | `--former-height` is gone | Corrects the pin with `--never-launched`, while the replica runs |
 | `migration_drops_mark` | A reset is refused | Resets with 0.3.0, upgrades, and confirms the pin. The migration succeeds |

@@ -8,8 +8,8 @@ Each key then signed a prevote of a used round again.
 **Cause:** The statement makes a restored record count as complete, which needs two facts: no block, and no vote of the key. The status and the runbook asked only for the first.
 
 **What was avoidable:** The status, the help and the runbook now ask for both, and advise a new chain ID otherwise. A node that kept running already refuted the statement: its challenges carry the key's highest
-signature, and a majority below that stays restored. The tester's nodes restarted, and forgot it. A node now syncs each key's highest signature of the first height to `blocks/launch-signatures` before it sends it,
-and shows it again after a restart. The tester's case then stays fenced, and the status names the lost signature and the remedy. `confirm-launch` itself still succeeds, since only the next attestation finds the gap.
+signature, and a majority below that stays restored. In this case the nodes restarted, and forgot it. A node now syncs each key's highest signature of the first height to `blocks/launch-signatures` before it sends it,
+and shows it again after a restart. The key then stays fenced, and the status names the lost signature and the remedy. `confirm-launch` itself still succeeds, since only the next attestation finds the gap.
 
 A separate refusal in the node was not needed, and would have to repeat the signer's rules for migrations and lagging replicas. The cost is one durable write for each step of the first height.
 
