@@ -15,6 +15,8 @@ With only `--never-reset` and the copy of `k31_backups_refused`, 192 of the 216 
 | `stock/old_cluster_signs_after_recover` | Fails in some runs | The known issue of a lease that lapses soon after its claim. The old cluster signs nothing |
 | `node/takeover_drop_unrecorded` | Set-up error | The follower has the rival transaction from the lanes, and rightly refuses its own. The `unknown` of `tx_status` is a known issue, with its own test |
 
+At `afaea547`, 211 passed, and `paused_node_executes_twice` was stopped before its end. While disk syncs took up to 180 ms, `absent_replica_stays_retired` and `expired_lease_keeps_chain_halted` timed out waiting for a CometBFT node's blocks. Repeated once, the first passed, and the second failed as above.
+
 ## The changes
 
 | Script | What had changed | The copy |
