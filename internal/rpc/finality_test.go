@@ -91,6 +91,14 @@ func TestUnsubscribeCancelsDelayedSubscription(t *testing.T) {
 	}
 }
 
+// CometBFT's client ignores only this error. It answers any other by repeating all its subscriptions.
+func TestRepeatedSubscriptionAtLimitIsAlreadySubscribed(t *testing.T) {
+	socket := startTestNode(t, 1, func(config *Config) { config.MaxSubscriptionsPerClient = 1 }).dialSocket()
+	require.Empty(t, socket.callMethod("subscribe", "tm.event='Tx'"))
+	require.Equal(t, "already subscribed", socket.callMethod("subscribe", "tm.event='Tx'"))
+	require.Equal(t, "max_subscriptions_per_client 1 reached", socket.callMethod("subscribe", "tm.event='NewBlock'"))
+}
+
 func TestUnsubscribeBeforeFirstSubscription(t *testing.T) {
 	socket := startTestNode(t, 1).dialSocket()
 	require.Equal(t, "subscription not found", socket.callMethod("unsubscribe", "tm.event='Tx'"))

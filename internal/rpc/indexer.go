@@ -37,15 +37,8 @@ type eventIndexer struct {
 	incompleteHeights atomic.Pointer[search.HeightSet]
 	// prunedRetention is the least time for which a pruned height stays indexed, for checkPrunedMatches.
 	prunedRetention time.Duration
-	// opening is set before any read of database.
-	opening atomic.Pointer[indexOpening]
-}
-
-// indexOpening describes the last opening of the database, which a crash may have left without its latest heights.
-type indexOpening struct {
-	time time.Time
-	// firstHeight is the lowest height that the database had, or the chain's first if it was empty.
-	firstHeight int64
+	// openingTime is set before any read of database.
+	openingTime atomic.Pointer[time.Time]
 }
 
 // newEventIndexer returns nil if the configuration disables the index.
@@ -69,27 +62,18 @@ func (x *eventIndexer) run(ctx context.Context) {
 		FS: backend.IndexFS, Directory: backend.IndexDirectory, Logger: backend.Logger,
 		Identity: fmt.Sprintf("events, version %d", search.FormatVersion),
 		Verify: func(reader pebble.Reader) error {
-			return errors.Join(x.verifyLastBlock(reader), x.recordOpening(reader))
+			x.openingTime.Store(new(time.Now()))
+			return x.verifyLastBlock(reader)
 		},
 	}, x.followStore)
 }
 
-func (x *eventIndexer) recordOpening(reader pebble.Reader) error {
-	indexed, err := search.LoadHeights(reader)
-	opening := &indexOpening{time: time.Now(), firstHeight: x.server.backend.Genesis.GetInitialHeight()}
-	if len(indexed) > 0 {
-		opening.firstHeight = indexed[0].First
-	}
-	x.opening.Store(opening)
-	return err
-}
-
 // mayLackRecentlyPruned reports whether indexed may lack a height below base that was pruned within prunedRetention.
-// The indexer removes no height within prunedRetention of an opening.
+// An index that has just opened cannot tell an expired height from one that a crash has lost.
 func (x *eventIndexer) mayLackRecentlyPruned(indexed search.HeightSet, base int64) bool {
-	opening := x.opening.Load()
-	pruned := search.Range{First: opening.firstHeight, Last: base - 1}
-	return time.Since(opening.time) < x.prunedRetention && !pruned.IsEmpty() && len(indexed.ListMissing(pruned)) > 0
+	pruned := search.Range{First: x.server.backend.Genesis.GetInitialHeight(), Last: base - 1}
+	return time.Since(*x.openingTime.Load()) < x.prunedRetention && !pruned.IsEmpty() &&
+		len(indexed.ListMissing(pruned)) > 0
 }
 
 // verifyLastBlock detects an index of blocks that the store has lost or replaced. A block's hash covers all before it.

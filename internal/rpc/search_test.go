@@ -199,6 +199,13 @@ func TestRefuseLaterPageAfterLossOfIndex(t *testing.T) {
 	require.NoError(t, readSecondPage(transferQuery, "desc"))
 	require.NoError(t, readSecondPage(transferQuery+" AND tx.height >= 3", "asc"))
 
+	rebuiltIndex := vfs.NewMem()
+	for range 2 {
+		node.restartWithIndex(rebuiltIndex)
+		node.requireMatchCount(4, transferQuery)
+		require.ErrorContains(t, readSecondPage(transferQuery, "asc"), "pruning may have shifted")
+	}
+
 	node.restartWithIndex(vfs.NewMem(), func(server *Server) { server.indexer.prunedRetention = 0 })
 	node.requireMatchCount(4, transferQuery)
 	require.NoError(t, readSecondPage(transferQuery, "asc"), "prunedRetention has passed")

@@ -46,12 +46,13 @@ func (t *subscriptionTable) add(added *subscription, config Config) error {
 	defer t.mutex.Unlock()
 	existing := t.clients[added.connection]
 	switch {
+	// This precedes the limits: CometBFT's client answers any other error by repeating all its subscriptions.
+	case slices.ContainsFunc(existing, func(other *subscription) bool { return other.queryText == added.queryText }):
+		return errors.New("already subscribed")
 	case len(existing) == 0 && len(t.clients) >= config.MaxSubscriptionClients:
 		return fmt.Errorf("max_subscription_clients %d reached", config.MaxSubscriptionClients)
 	case len(existing) >= config.MaxSubscriptionsPerClient:
 		return fmt.Errorf("max_subscriptions_per_client %d reached", config.MaxSubscriptionsPerClient)
-	case slices.ContainsFunc(existing, func(other *subscription) bool { return other.queryText == added.queryText }):
-		return errors.New("already subscribed")
 	}
 	if t.clients == nil {
 		t.clients = map[*jsonrpc.Connection][]*subscription{}
