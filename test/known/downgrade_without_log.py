@@ -6,6 +6,11 @@ CONTROL=1 lets this tree run on each home first, which creates the log.
 from harness.native import *
 
 
+def is_serving(cluster, replica):
+    """Return whether replica answers the administrator's status request."""
+    return any(entry["name"] == replica.home[-1] and entry["reachable"] for entry in cluster.get_status().get("replicas", []))
+
+
 def is_opened_by_earlier_release(cluster, replica):
     if IS_CONTROL:
         replica.start()
@@ -13,10 +18,11 @@ def is_opened_by_earlier_release(cluster, replica):
         replica.stop()
     select_binary("7df23c41")
     replica.start()
-    has_exited = wait_until(lambda: not replica.is_running(), 4)
     select_binary("haltsafe")
+    require_within(lambda: not replica.is_running() or is_serving(cluster, replica), 120, f"the exit or a status of {replica.name}")
+    is_opened = replica.is_running()
     cluster.restart_replicas(replica)
-    return not has_exited
+    return is_opened
 
 
 def check_downgrade():
