@@ -351,6 +351,21 @@ func TestCheckThatOverlapsASnapshotRestoreAdmitsNothing(t *testing.T) {
 	require.Empty(t, node.List(10))
 }
 
+// A restore keeps a local transaction in the pool, so only the height shows that the response is stale.
+func TestRecheckThatOverlapsASnapshotRestoreIsRepeated(t *testing.T) {
+	var node *testNode
+	checkCount := 0
+	node = openNode(t, newOptions(hookedApplication(func() {
+		if checkCount++; checkCount == 2 {
+			node.SkipTo(newState(node.state.Load().Height + 40))
+		}
+	})))
+	node.submitAll("submitted")
+	node.commitBlock()
+	node.policy.processItems(t.Context(), true)
+	require.Equal(t, 3, checkCount, "the admission, the recheck during the restore, and a recheck after it")
+}
+
 func TestProposalWaitsForOneSlowCheck(t *testing.T) {
 	node := openNode(t, newOptions(hookedApplication(func() { time.Sleep(3 * minCheckTimeout) })))
 	node.deliverTexts(1, "slow", "unchecked")
