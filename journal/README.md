@@ -92,6 +92,7 @@ All entries, by component:
 | [Claims reach the proposer a block late](bugs/late-claims.md) | fixed |
 | [Many keys on a thin link never resume a halted chain](bugs/thin-signer-link-in-halt.md) | **open**, narrowed |
 | [Many keys on a thin link missed every block of a live chain](bugs/thin-signer-link-misses-live-chain.md) | **open** |
+| [A trust root at height 2 refuses nodes that have lost the first commit](bugs/trust-root-above-genesis.md) | **open** |
 | [With 10 s blocks, a restart of the signers alone halts the chain for 32 s](bugs/grace-after-quiet-period.md) | fixed |
 | [A fast rolling restart misses blocks that commit in round 3 or later](bugs/rolling-restart-in-late-rounds.md) | **open** |
 | [A large live migration missed blocks](bugs/025-live-migration-misses-blocks.md) | **partly open** |
@@ -192,6 +193,7 @@ All entries, by component:
 | [A stolen witness could point nodes away from both key holders](bugs/witness-redirects-nodes.md) | fixed |
 | [A revoked node still speaks for its validator](bugs/revoked-node-speaks-for-key.md) | **open** |
 | [A stolen replica can forge journal entries](bugs/stolen-replica-forges-journal.md) | **open** |
+| [The audit record keeps a URL that follows a socket path](bugs/audit-keeps-url-after-socket.md) | **open** |
 | [A CometBFT chain with blocks of over 10 s looked halted between them](bugs/slow-stock-chain-looks-halted.md) | **partly open** |
 | [`key remove` deleted the last copy of a key](bugs/048-last-copy-removed.md) | fixed |
 | [A useless backup replaced a good one](bugs/049-backup-replaced.md) | fixed |
@@ -632,6 +634,7 @@ All entries, by component:
 | [After a deleted `data/`, a block without a successor at hand executed unchecked](bugs/late-successor-after-lost-store.md) | **partly open** |
 | [A block executes twice after `data/` returns from a backup of the previous height](bugs/restored-data-in-block.md) | **open** |
 | [A deleted `data/` and a lagging validator halt the chain (open)](bugs/lost-data-beside-lagging-node.md) | **open** |
+| [A catch-up over distant links was barely faster than the chain](bugs/slow-catch-up-on-distant-links.md) | **open** |
 | [A proxy's restart passed for the application's](bugs/proxy-restart-in-block.md) | **partly open** |
 | [A second execution committed after an error of FinalizeBlock](bugs/second-execution-after-error.md) | fixed |
 | [A repeated block passed if the application's hash lags](bugs/repetition-with-lagging-hash.md) | fixed |

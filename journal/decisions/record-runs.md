@@ -38,7 +38,7 @@ The checker now copies both logs of each disk that it destroys. It excuses a los
 | 41013 | A block skipped a sequence, and seven later ones failed | [Fixed](../bugs/resend-during-check.md). Seven later seeds with the external application and that fix did not show it, nor did four with mostly halts and restarts. Three of those four showed the [exception to the order](../bugs/order-after-lost-disk.md) |
 | 41019 | A healthy node refused one submission | Likely [a slow handshake](../bugs/slow-handshake-looks-remote.md) |
 | 41028 | Four transfers waited 40 to 42 blocks | Open, and no fix was tried. A client had spread 65 nonces over both sides of a partition, and they then committed at one or two a block. The likely cause is that nobody resends a transaction behind a gap. `TestNoncesFromBothSidesOfAPartitionCommitSlowly` is the expected failure |
-| 41033 | A restarted node refused submissions for over 12 s | It took 13.7 s to catch up on 23 blocks over distant links. Not examined |
+| 41033 | A restarted node refused submissions for over 12 s | It took 13.7 s to catch up on 23 blocks over distant links. [Not examined](../bugs/slow-catch-up-on-distant-links.md) |
 | 41004 | `signer status` said "not signing" | It was true: no two replicas heard each other |
 | 41010 | A key missed four blocks after a halt | Its only replica had restarted in that halt, and waited for its claim |
 | 41011 | Keys missed three blocks | Their only reachable site was 400 ms away each way, as in seed 33008 |
