@@ -163,6 +163,7 @@ All entries, by component:
 | [A wrong pin with `--stop-signing` could not be undone](bugs/wrong-pin-with-stop-signing.md) | code replaced by [one-genesis-per-chain-id](decisions/one-genesis-per-chain-id.md) |
 | [A restored migration's target stayed suspended](bugs/restored-target-counts-as-source.md) | open |
 | [A launch without a block can already have votes](limits/launch-after-lost-votes.md) | current |
+| [A replica that misses the launch cannot form a majority in a halt](bugs/replica-absent-at-launch.md) | open |
 
 ## Signer: commands, status and audit
 
@@ -601,6 +602,8 @@ All entries, by component:
 | [Concurrent submissions made a validator miss blocks](bugs/commit-behind-submissions.md) | fixed |
 | [Searches presented partial results as complete](bugs/search-omits-results.md) | fixed |
 | [Ascending pages skipped a result after a crash of a pruning node](bugs/pages-shift-after-lost-index.md) | fixed |
+| [A client at its limit of subscriptions lost its events after a restart](bugs/resubscription-at-limit.md) | fixed |
+| [One restart of a proxy commits a held second execution](bugs/proxy-restart-in-held-block.md) | open |
 
 ## Storage, catch-up and ABCI
 
@@ -738,6 +741,7 @@ All entries, by component:
 | [The promise check on release 0.4.0](decisions/promise-check-on-release.md) | current |
 | [The suites that CI leaves out, on release 0.4.0](decisions/release-runs.md) | current |
 | [The independent reproductions on release 0.5.0](decisions/reproductions-on-fifth-release.md) | current |
+| [The last check of 0.5.0](decisions/last-check-of-0.5.0.md) | current |
 | [Random administration on real processes](decisions/random-administration.md) | current |
 | [Lying nodes, and checks that could not fail](decisions/scenario-checks.md) | current |
 | [The simulator](decisions/simulator.md) | current |

@@ -8,11 +8,11 @@ With small blocks the first try showed nothing: the store's base is durable only
 **Cause.** The [refusal of shifted pages](search-omits-results.md) looks for a match among the pruned heights that the index still has. The index has no write-ahead
 log, so a crash loses its latest heights, and pruned ones cannot be indexed again.
 
-**Fix.** For 2 minutes after the index opens, a later ascending page is also refused if the index lacks a pruned height from its lowest one at the opening on, or from the chain's first if it was empty.
+**Fix.** For 2 minutes after the index opens, a later ascending page is also refused if the index lacks any pruned height.
 
-**Cost.** In those minutes, a pruning node that has lost its index, or a new one that has restored a snapshot, refuses such pages even if no match was pruned.
+**A first fix was incomplete.** It counted only the heights from the index's lowest at the opening. Another model stopped and started the node once more: the rebuilt index
+then looked intact, and page 2 skipped a result in three of three runs. The rule no longer reads the index's lowest height.
 
-**What remains** (not reproduced). The opening is not stored, so a second restart within those minutes can end the refusal early. An index that a crash
-returns to the middle of its first build has too high a lowest height.
+**Cost.** In those minutes, a node that has pruned for some time, or has restored a snapshot, refuses such pages even if no match was pruned.
 
 **Test.** `TestRefuseLaterPageAfterLossOfIndex`.

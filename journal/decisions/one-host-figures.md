@@ -70,3 +70,26 @@ The harsher layouts ran there at `19ed8f80`, two to four at a time, which kept t
 | `hot-sender.json`, which **missed its rate** | 0.98, 0.98 | 17, 22 | 100 | 47; 2,059 and 1,865; 55 |
 | `wide-lossy.json` | 0.95 | 24 | 100 | 15,590; 4,691 |
 | `thin-burst.json` | 0.99 | 47 | 100 | 145,302; 23,520 |
+
+## Development builds of 0.5.0
+
+`jisoo.json` on the same kind of machine. It ran three times with each version, alternated, on a 32-core AMD EPYC virtual machine.
+The hypervisor withheld 183 CPU seconds from the first run of `5786a171`, and 1,010 from the first of `3569047f`, which failed its pace check. The others passed.
+
+| | `5786a171` | `3569047f` | Target |
+|---|---|---|---|
+| Worst key, % of blocks | 100, **99.4**, 100 | 100, 100, 100 | 100 |
+| Blocks/s | **0.98**, 1.01, 0.99 | 0.51, 0.99, 0.99 | 0.99 |
+| Submission to commit p99, s | **4.4, 2.8, 3.4** | 49, 3.3, 3.3 | 2.5 |
+| Its median, s | 1.6, 1.5, 1.5 | 6.6, 1.6, 1.6 | |
+| Acceptance: median, ms | 122, 110, 115 | 841, 313, 327 | |
+| Its p99, s | 1.0, 0.6, 0.8 | 2.9, 1.1, 1.1 | |
+| CPU per node and block, ms | **89**, 85, 87 | 189, 92, 96 | 88 |
+| Largest node, MiB | 185, 191, 190 | 407, 178, 173 | |
+| Refused submissions | 1,959, 2,207, 1,897 | 32,855, 2,657, 1,590 | |
+| Unanswered submissions, including those at stopped nodes | 1,649, 983, 633 | 60,609, 976, 2,134 | |
+
+Five further runs of that code made 0.99 to 1.00 blocks/s, with a p99 of **2.8 to 3.3** s and **87.5 to 93** ms of CPU time. In three, [the worst key missed one or two blocks](../bugs/missed-vote-in-main-job.md).
+At `7da00623`, whose localnet gives the operator's replicas their usual threads, no key missed a block in three runs, with 0.99 to 1.00 blocks/s, a p99 of **3.0 to 4.4** s and 88 to **96** ms. Nor did one in three runs of the first 182 s of `jisoo-internet.json`.
+One run of `jisoo-internet.json` passed with 0.98 blocks/s, **0.94** in its worst window, a p99 of **4.6** s, 3,032 refused, 810 unanswered, and the worst key at **99.2%**.
+`e1fb0c45` made 0.99 to 1.00 blocks/s in three runs, with no missed block, a p99 of 3.3 to 3.4 s and 89 to 91 ms. `ccf310a7`, alternated with it, had 2.9 to 4.1 s and 88 to 95 ms, and one missed block.
